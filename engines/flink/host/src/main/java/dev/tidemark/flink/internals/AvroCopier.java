@@ -59,11 +59,6 @@ final class AvroCopier implements Copier {
     }
   }
 
-  @Override
-  public boolean standsFor(Object copy, Object value) {
-    return records != null && records.standsFor(copy, value);
-  }
-
   private Copier ofRecordsLike(Object copy) {
     Class<?> type = copy.getClass();
     boolean generic = type.getName().endsWith(AVRO + "generic.GenericData$Record");

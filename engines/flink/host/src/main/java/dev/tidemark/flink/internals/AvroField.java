@@ -17,6 +17,9 @@ final class AvroField implements Copier {
   /** Far from where microseconds overflow. */
   private static final long MOST_SECONDS = 1_000_000_000_000L;
 
+  private static final int MILLI_NANOS = 1_000_000;
+  private static final int MICRO_NANOS = 1_000;
+
   /**
    * Which values come back unchanged.
    *
@@ -74,7 +77,12 @@ final class AvroField implements Copier {
       return number.scale() == unchanged.step && number.precision() <= unchanged.digits;
     }
     return !(value instanceof Instant time)
-        || (time.getNano() % unchanged.step == 0 && Math.abs(time.getEpochSecond()) < MOST_SECONDS);
+        || (isWhole(time.getNano()) && Math.abs(time.getEpochSecond()) < MOST_SECONDS);
+  }
+
+  /** Only a division by a constant is quick. */
+  private boolean isWhole(int nanos) {
+    return (unchanged.step == MILLI_NANOS ? nanos % MILLI_NANOS : nanos % MICRO_NANOS) == 0;
   }
 
   private static Unchanged unchangedBy(Object avro, Object schema) {
@@ -111,7 +119,7 @@ final class AvroField implements Copier {
       return new Unchanged(BigDecimal.class, scale, digits);
     }
     if (name.matches("timestamp-(millis|micros)") && converts(avro, Instant.class, logical)) {
-      return new Unchanged(Instant.class, name.endsWith("millis") ? 1_000_000 : 1_000, 0);
+      return new Unchanged(Instant.class, name.endsWith("millis") ? MILLI_NANOS : MICRO_NANOS, 0);
     }
     boolean raw = name.startsWith("timestamp-") && !converts(avro, Long.class, logical);
     return raw ? Unchanged.all(Long.class) : Unchanged.NONE;

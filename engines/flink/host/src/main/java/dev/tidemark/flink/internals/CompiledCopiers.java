@@ -46,17 +46,12 @@ final class CompiledCopiers {
   }
 
   record Part(Field field, Way way) {
-    /** Fractions go as whole numbers, which tell 0 from -0. */
-    Type bits() {
-      return switch (field.getType().getName()) {
-        case "float" -> Type.INT_TYPE;
-        case "double" -> Type.LONG_TYPE;
-        default -> field.getType().isPrimitive() ? Type.getType(field.getType()) : OBJECT;
-      };
+    Type held() {
+      return field.getType().isPrimitive() ? Type.getType(field.getType()) : OBJECT;
     }
 
     String accessor(String verb) {
-      String kind = bits().equals(OBJECT) ? "Object" : bits().getClassName();
+      String kind = held().equals(OBJECT) ? "Object" : held().getClassName();
       return verb + Character.toUpperCase(kind.charAt(0)) + kind.substring(1);
     }
   }
@@ -111,7 +106,6 @@ final class CompiledCopiers {
     writeConstructor();
     writeCopy(parts);
     writeCopyEach();
-    writeStandsFor(parts);
     return new Loader(type).define(writer.toByteArray()).getConstructors()[0];
   }
 
@@ -136,7 +130,10 @@ final class CompiledCopiers {
     Label other = code.newLabel();
     code.loadArg(0);
     code.ifNull(other);
-    unlessOfTheClass(code, 0, other);
+    code.loadArg(0);
+    code.invokeVirtual(OBJECT, Method.getMethod("Class getClass()"));
+    code.push(copied);
+    code.ifCmp(OBJECT, GeneratorAdapter.NE, other);
 
     code.newInstance(copied);
     code.dup();
@@ -156,18 +153,11 @@ final class CompiledCopiers {
     code.endMethod();
   }
 
-  private void unlessOfTheClass(GeneratorAdapter code, int argument, Label other) {
-    code.loadArg(argument);
-    code.invokeVirtual(OBJECT, Method.getMethod("Class getClass()"));
-    code.push(Type.getType(type));
-    code.ifCmp(OBJECT, GeneratorAdapter.NE, other);
-  }
-
   private void writePart(GeneratorAdapter code, Part part, int to, int copier) {
     code.getStatic(Type.getType(MemoryUtils.class), "UNSAFE", MEMORY);
     code.loadLocal(to);
     code.push(UNSAFE.objectFieldOffset(part.field));
-    read(code, 0, part);
+    read(code, part);
     Label done = code.newLabel();
     if (part.way == Way.COPIED_UNLESS_NULL) {
       code.dup();
@@ -177,17 +167,17 @@ final class CompiledCopiers {
       copyTheTop(code, copier);
     }
     code.mark(done);
-    Type[] arguments = {OBJECT, Type.LONG_TYPE, part.bits()};
+    Type[] arguments = {OBJECT, Type.LONG_TYPE, part.held()};
     code.invokeVirtual(MEMORY, new Method(part.accessor("put"), Type.VOID_TYPE, arguments));
   }
 
-  private void read(GeneratorAdapter code, int argument, Part part) {
+  private void read(GeneratorAdapter code, Part part) {
     code.getStatic(Type.getType(MemoryUtils.class), "UNSAFE", MEMORY);
-    code.loadArg(argument);
+    code.loadArg(0);
     code.checkCast(Type.getType(type));
     code.push(UNSAFE.objectFieldOffset(part.field));
     Type[] arguments = {OBJECT, Type.LONG_TYPE};
-    code.invokeVirtual(MEMORY, new Method(part.accessor("get"), part.bits(), arguments));
+    code.invokeVirtual(MEMORY, new Method(part.accessor("get"), part.held(), arguments));
   }
 
   /** Replaces the value on top of the stack with its copy. */
@@ -226,28 +216,6 @@ final class CompiledCopiers {
     code.goTo(next);
 
     code.mark(end);
-    code.returnValue();
-    code.endMethod();
-  }
-
-  /**
-   * Each field must have the same bits. A copy and a value hold the same object only if the field's
-   * copier shares it, and so would again.
-   */
-  private void writeStandsFor(List<Part> parts) {
-    GeneratorAdapter code = begin(Method.getMethod("boolean standsFor(Object, Object)"));
-    Label differs = code.newLabel();
-    unlessOfTheClass(code, 0, differs);
-    unlessOfTheClass(code, 1, differs);
-    for (Part part : parts) {
-      read(code, 0, part);
-      read(code, 1, part);
-      code.ifCmp(part.bits(), GeneratorAdapter.NE, differs);
-    }
-    code.push(true);
-    code.returnValue();
-    code.mark(differs);
-    code.push(false);
     code.returnValue();
     code.endMethod();
   }

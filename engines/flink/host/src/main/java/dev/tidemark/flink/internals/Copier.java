@@ -7,14 +7,6 @@ import org.jspecify.annotations.Nullable;
 public interface Copier {
   @Nullable Object copy(@Nullable Object from);
 
-  /**
-   * Whether a copy that nobody has changed would do as a new copy of the value. It may say no when
-   * it cannot tell.
-   */
-  default boolean standsFor(Object copy, Object value) {
-    return false;
-  }
-
   /** Replaces each with its copy. */
   @SuppressWarnings("NonApiType") // Its calls are inlined.
   default void copyEach(ArrayList<@Nullable Object> values) {

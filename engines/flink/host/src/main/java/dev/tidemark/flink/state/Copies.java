@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings({"unchecked", "NullAway"})
 final class Copies extends Tracer {
   private final Tracer tracer;
-  private final Copier reads;
-  private final Copier writes;
+  private final Copier values;
 
   /** Null unless it is list state. */
   private final @Nullable Copier elements;
@@ -30,16 +29,11 @@ final class Copies extends Tracer {
   private Copies(Tracer tracer, TypeSerializer<Object> values, boolean listState) {
     super(tracer);
     this.tracer = tracer;
-    if (listState && (Object) values instanceof ListSerializer<?> serializer) {
-      elements = Copiers.of(serializer.getElementSerializer());
-      ListCopies lists = new ListCopies(elements);
-      reads = lists::forTheJob;
-      writes = lists::forTheState;
-    } else {
-      elements = null;
-      reads = Copiers.of(values);
-      writes = reads;
-    }
+    this.values = Copiers.of(values);
+    elements =
+        listState && (Object) values instanceof ListSerializer<?> lists
+            ? Copiers.of(lists.getElementSerializer())
+            : null;
   }
 
   /** A tracer for one state that also makes its copies. */
@@ -72,7 +66,7 @@ final class Copies extends Tracer {
 
   private <V> V withCopy(Cell<V> cell, UnaryOperator<V> use) {
     V stored = cell.value;
-    cell.value = (V) copy(reads, stored);
+    cell.value = (V) copy(values, stored);
     try {
       return use.apply(cell.value);
     } finally {
@@ -83,14 +77,14 @@ final class Copies extends Tracer {
   @Override
   public void written(Cell<?> cell) {
     tracer.written(cell);
-    ((Cell<Object>) cell).value = copy(writes, cell.value);
+    ((Cell<Object>) cell).value = copy(values, cell.value);
   }
 
   @Override
   public void added(Cell<?> cell) {
     tracer.added(cell);
     if (elements == null) {
-      ((Cell<Object>) cell).value = copy(writes, cell.value);
+      ((Cell<Object>) cell).value = copy(values, cell.value);
     } else {
       copyTheLast(1, cell);
     }
