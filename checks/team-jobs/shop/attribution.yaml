@@ -12,7 +12,7 @@ workload:
   skew: zipf 1.0
   inputs:
     sales: {partitions: 4}
-    adverts: {partitions: 1, share: 2.5%}
+    adverts: {partitions: 1, share: 10%}
 contract:
   inputs:
     sales:
@@ -37,7 +37,7 @@ contract:
     credit:
       from: timely-sales
       key: product
-      join: {with: timely-adverts, kind: interval, from: -10s, to: 0s}
+      join: {with: timely-adverts, kind: interval, from: -15m, to: 0s}
       fields: {campaign: partner.campaign}
     trend:
       key: product

@@ -1,4 +1,4 @@
--- Each minute, the five products that sold most in the last five minutes within ten seconds of an advert.
+-- Each minute, the five products that sold most in the last five minutes within 15 minutes of an advert.
 SET 'execution.checkpointing.interval' = '30 s';
 SET 'table.local-time-zone' = 'UTC';
 SET 'table.exec.source.idle-timeout' = '2 min';
@@ -34,7 +34,7 @@ WHERE copy_number = 1;
 CREATE TEMPORARY VIEW credited_sales AS
 SELECT s.product, s.cents, s.sold_at
 FROM distinct_sales s
-JOIN adverts a ON s.product = a.product AND a.shown_at BETWEEN s.sold_at - INTERVAL '10' SECOND AND s.sold_at;
+JOIN adverts a ON s.product = a.product AND a.shown_at BETWEEN s.sold_at - INTERVAL '15' MINUTE AND s.sold_at;
 
 INSERT INTO best_sellers
 SELECT window_start, place, product, sales, cents FROM (

@@ -11,7 +11,7 @@ workload:
   skew: zipf 1.0
   inputs:
     sales: {resent: 2%, resent-within: 0s}
-    adverts: {partitions: 1, share: 2.5%}
+    adverts: {partitions: 1, share: 10%}
 contract:
   ddl: best-sellers.tables.sql
   compare: fault-free
@@ -24,7 +24,7 @@ contract:
         WITH credited AS (
           SELECT s.product, s.cents, s.sold_at
           FROM (SELECT DISTINCT id, product, cents, sold_at FROM sales) s
-          JOIN adverts a ON s.product = a.product AND a.shown_at BETWEEN s.sold_at - INTERVAL '10' SECOND AND s.sold_at),
+          JOIN adverts a ON s.product = a.product AND a.shown_at BETWEEN s.sold_at - INTERVAL '15' MINUTE AND s.sold_at),
         totals AS (
           SELECT window_start, product, COUNT(*) AS sales, SUM(cents) AS cents
           FROM TABLE(HOP(TABLE credited, DESCRIPTOR(sold_at), INTERVAL '1' MINUTE, INTERVAL '5' MINUTE))

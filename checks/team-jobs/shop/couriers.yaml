@@ -22,7 +22,7 @@ contract:
     pings:
       key: courier
       time: time
-      fields: {id: id, speed: long 0..40}
+      fields: {id: id, speed: long 0..60}
       watermarks: {disorder: 5s, idleness: 1m}
   outputs:
     couriers:

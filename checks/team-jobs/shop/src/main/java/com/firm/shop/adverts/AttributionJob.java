@@ -15,9 +15,9 @@ import org.apache.flink.util.Collector;
 import org.apache.flink.util.ParameterTool;
 
 /**
- * Credits each sale to the product's adverts of the ten seconds before it, follows each product's
- * trend, and scores the campaigns. {@code --mistake open-bound} misses an advert of exactly ten
- * seconds ago.
+ * Credits each sale to the product's adverts of the 15 minutes before it, follows each product's
+ * trend, and scores the campaigns. {@code --mistake open-bound} misses an advert of exactly 15
+ * minutes ago.
  */
 public final class AttributionJob {
   private AttributionJob() {}
@@ -35,7 +35,7 @@ public final class AttributionJob {
     DataStream<Advert> timelyAdverts =
         timely(adverts.keyBy(advert -> advert.product), "timely-adverts");
 
-    long reachMillis = options.get("mistake", "").equals("open-bound") ? 9_999 : 10_000;
+    long reachMillis = options.get("mistake", "").equals("open-bound") ? 899_999 : 900_000;
     DataStream<CreditedSale> credited =
         timelySales
             .keyBy(sale -> sale.product)
