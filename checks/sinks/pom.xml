@@ -144,6 +144,20 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <!-- Only so that it is built before ShopJobsIT runs. -->
+      <groupId>com.firm.risk</groupId>
+      <artifactId>shop-jobs</artifactId>
+      <version>1.0</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-dist</artifactId>
       <version>${project.version}</version>

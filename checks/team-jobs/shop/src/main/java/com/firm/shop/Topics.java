@@ -48,12 +48,12 @@ public final class Topics {
   }
 
   public <T> void writeJson(DataStream<T> records, String topic) {
-    write(records, topic, new JsonSerializationSchema<T>());
+    writeValues(records, topic, new JsonSerializationSchema<T>());
   }
 
   public <T extends SpecificRecord> void writeAvro(
       DataStream<T> records, String topic, Class<T> type) {
-    write(
+    writeValues(
         records,
         topic,
         ConfluentRegistryAvroSerializationSchema.forSpecific(
@@ -78,18 +78,25 @@ public final class Topics {
     return flink.fromSource(source, watermarks, topic).uid(topic);
   }
 
-  private <T> void write(DataStream<T> records, String topic, SerializationSchema<T> format) {
+  private <T> void writeValues(DataStream<T> records, String topic, SerializationSchema<T> format) {
+    write(
+        records,
+        topic,
+        KafkaRecordSerializationSchema.<T>builder()
+            .setTopic(topic)
+            .setValueSerializationSchema(format)
+            .build());
+  }
+
+  public <T> void write(
+      DataStream<T> records, String topic, KafkaRecordSerializationSchema<T> serializer) {
     KafkaSink<T> sink =
         KafkaSink.<T>builder()
             .setBootstrapServers(options.getRequired("brokers"))
             .setDeliveryGuarantee(DeliveryGuarantee.EXACTLY_ONCE)
             .setTransactionalIdPrefix(job + "-" + topic)
             .setProperty("transaction.timeout.ms", "900000")
-            .setRecordSerializer(
-                KafkaRecordSerializationSchema.<T>builder()
-                    .setTopic(topic)
-                    .setValueSerializationSchema(format)
-                    .build())
+            .setRecordSerializer(serializer)
             .build();
     records.sinkTo(sink).uid(topic + "-sink").name(topic + "-sink");
   }
