@@ -1,6 +1,6 @@
 # Timers that never end pass, if only a guessed span shows them
 
-Status: open.
+Status: fixed in 0.10.0.
 
 **Found by** a model, trying to break the fixes of this release.
 
@@ -8,6 +8,9 @@ Status: open.
 
 **Cause.** `LongerSpans` drops a guess that is out of budget even with few events, and returns the pass of the seed's own span. No count of steps tells this job from a right one that fills each gap with rows. That fix stays, since right jobs could not pass at full size without it.
 
-**What is left.** No fix has been tried yet. A timer that keeps firing under one watermark could be told apart by its time, and the result should at least name the guess.
+**Fix.** The timers' times tell the two apart. A watermark bounds the time of each timer that it fires, so a series is endless only if some of its timers set one that is no later than themselves. A job that fills gaps has no need of those.
+A turn that has had such a timer is no longer cut short by the guess's small budget. It goes on to the count at which any execution is called a loop, and that ending is the trial's.
 
-**Test.** `checks/open-bugs/run connectors/loop-in-a-guessed-span-passes`.
+**Test.** `HeadwayIT.timersThatNeverEndAreNoPassThoughOnlyAGuessedSpanShowsThem`, `HeadwayTest` and `SizesTest`. The script that showed the bug exits with 0.
+
+**Left.** One call that emits rows without end, and only over a guessed span, still counts as large. Nothing tells it from a call that fills a gap of a year with a row for each second.

@@ -93,8 +93,7 @@ record Decision(Terms terms, History history, KnownSigns known) {
   }
 
   private End withEarlyEnds(End whole) {
-    return new EarlyEnds(
-            terms.spec.contract(), terms.seed, history, plan -> unlessKnown(withLineage(plan)))
+    return new EarlyEnds(terms.spec, terms.seed, history, plan -> unlessKnown(withLineage(plan)))
         .review(whole);
   }
 

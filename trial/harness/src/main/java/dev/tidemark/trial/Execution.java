@@ -36,6 +36,7 @@ import dev.tidemark.trial.machine.MemoryBudgets;
 import dev.tidemark.trial.machine.ScratchFile;
 import dev.tidemark.trial.plans.Machines;
 import dev.tidemark.trial.plans.Observations;
+import dev.tidemark.trial.plans.Observations.Hindrance;
 import dev.tidemark.trial.plans.Plan;
 import dev.tidemark.trial.plans.StepBudget;
 import dev.tidemark.trial.plans.TrustedSinks;
@@ -100,6 +101,7 @@ final class Execution {
 
   private Sightings sightings = Sightings.NONE;
   private long durationLeftMillis;
+  private Hindrance hindrance = Hindrance.NONE;
   private List<Finding> found = List.of();
   private boolean mayBeMisnamed;
   private Map<Long, Long> keptResends = Map.of();
@@ -132,7 +134,8 @@ final class Execution {
         wholeTrace,
         end == null ? List.of() : end.plan(),
         end == null ? List.of() : end.simulation().timeline(),
-        copies);
+        copies,
+        hindrance);
   }
 
   private Verdict judge() {
@@ -163,6 +166,7 @@ final class Execution {
       throw notTheTrials;
     } catch (RuntimeException | Error e) {
       parts = null;
+      hindrance = Hindrance.of(e);
       verdict = cutShort(Breakdowns.endingBy(e));
     } finally {
       JobLog.readBy(null);
@@ -272,8 +276,7 @@ final class Execution {
     Sandbox.overlookStaticsWhile(SpecCalls.ofThisThread()::isInside);
     simulation.countSleeps(Clocks::sleptMillis);
     Headway headway = Headway.ofThisThread();
-    StepBudget budget = StepBudget.of(setup.plan, spec);
-    headway.begin(progress.stepsWithin, budget.inATurn(), budget.inAll());
+    headway.begin(progress.stepsWithin, StepBudget.of(setup.plan, spec));
     simulation.afterEachStep(
         () -> {
           headway.turnEnds();
@@ -310,6 +313,7 @@ final class Execution {
         standstills =
             new Standstills(spec, scenario, simulation.timeline(), engine.timers().eventTimes());
         standstills.report(findings, simulation.hasSpareReaders());
+        hindrance = standstills.anyHeldATimer() ? Hindrance.STANDSTILL : Hindrance.NONE;
       }
       oracle.finish();
       tables.finish();

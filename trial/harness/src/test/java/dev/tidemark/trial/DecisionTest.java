@@ -14,6 +14,7 @@ import dev.tidemark.spec.SpecFile;
 import dev.tidemark.spec.times.FineDigits;
 import dev.tidemark.trial.plans.History;
 import dev.tidemark.trial.plans.Observations;
+import dev.tidemark.trial.plans.Observations.Hindrance;
 import dev.tidemark.trial.plans.Plan;
 import dev.tidemark.trial.plans.Rehearsal;
 import dev.tidemark.trial.plans.Step;
@@ -54,6 +55,8 @@ class DecisionTest {
           """,
           Path.of("."), List.of());
 
+  private static final Spec LARGE = SPEC.withWorkload(SPEC.workload().resized(2_000_000, 50_000));
+
   private static final TimeCopies NO_CUTS =
       new TimeCopies(
           SPEC.contract(),
@@ -78,7 +81,7 @@ class DecisionTest {
       boolean equalEvents = random.nextBoolean();
       terms =
           new Decision.Terms(
-              SPEC,
+              random.nextBoolean() ? SPEC : LARGE,
               0,
               Rehearsal.NONE,
               new TrustedSinks(List.of("a", "b").subList(0, random.nextInt(3))),
@@ -128,7 +131,8 @@ class DecisionTest {
           oneIn(20) ? "another trace" : "a trace",
           List.of(),
           List.of(),
-          NO_CUTS);
+          NO_CUTS,
+          Hindrance.values()[random.nextInt(Hindrance.values().length)]);
     }
 
     private long length() {
@@ -292,7 +296,8 @@ class DecisionTest {
                   "",
                   List.of(),
                   List.of(),
-                  null);
+                  null,
+                  Hindrance.NONE);
             });
 
     assertThat(new Trial(plainTerms(), job).run(Recording.NOTHING).verdict().ending())

@@ -98,9 +98,9 @@ class LongerSpansTest {
   }
 
   @Test
-  void aGuessHasNoMoreEventsThanATrialOfTheDefaultSize_andTheSeedStillHasAllOfItsOwn() {
+  void aGuessOfALargeSpecIsSmall_andTheSeedStillHasAllOfItsOwn() {
     assertThat(eventsOfAGuessingSeed(2_000_000, Long.MAX_VALUE))
-        .containsExactly(200_000L, 2_000_000L);
+        .containsExactly(2_000_000L, 50_000L);
     assertThat(eventsOfAGuessingSeed(200_000, Long.MAX_VALUE)).containsExactly(200_000L);
   }
 

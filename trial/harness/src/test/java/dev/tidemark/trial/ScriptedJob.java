@@ -6,6 +6,7 @@ import dev.tidemark.sim.spi.Sightings;
 import dev.tidemark.sim.spi.TimersLeft;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.trial.plans.Observations;
+import dev.tidemark.trial.plans.Observations.Hindrance;
 import dev.tidemark.trial.plans.Plan;
 import dev.tidemark.trial.plans.Rehearsal;
 import dev.tidemark.trial.plans.TrustedSinks;
@@ -14,6 +15,7 @@ import dev.tidemark.verdict.Checks;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.Happening;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
 import java.util.ArrayList;
@@ -74,10 +76,25 @@ final class ScriptedJob implements Trial.Executions {
   }
 
   static Observations seen(Verdict verdict, TimersLeft left) {
+    return seen(verdict, left, Hindrance.NONE, List.of());
+  }
+
+  static Observations seen(
+      Verdict verdict, TimersLeft left, Hindrance hindrance, List<Happening> timeline) {
     Sightings sightings =
         new Sightings(
             null, Set.of(), Set.of(), Sightings.NONE.sums(), null, left, false, 0, Set.of());
     return new Observations(
-        verdict, sightings, 0, verdict.findings(), false, Map.of(), "", List.of(), List.of(), null);
+        verdict,
+        sightings,
+        0,
+        verdict.findings(),
+        false,
+        Map.of(),
+        "",
+        List.of(),
+        timeline,
+        null,
+        hindrance);
   }
 }

@@ -10,7 +10,12 @@ import java.util.Objects;
 /** Gives a spec another span. */
 public final class Stretching {
   /** No trial is made larger than one of the default size. */
-  private static final long MOST_EVENTS = 200_000;
+  public static final long MOST_EVENTS = 200_000;
+
+  /**
+   * Each event that lies far from the others has watermarks of its own, and costs five usual ones.
+   */
+  private static final long EVENTS_OF_AN_ADDED_GUESS = MOST_EVENTS / 4;
 
   private static final int FEW_EVENTS = 2_000;
   private static final int FEW_KEYS = 100;
@@ -42,13 +47,36 @@ public final class Stretching {
   }
 
   /**
-   * With no event added, and no more than a trial of the default size has. Events that lie so far
-   * apart share no timer, and a hot key's would cost far more than they do over the spec's span.
+   * With no event added. Events that lie so far apart share no timer, and a hot key's would cost
+   * far more than they do over the spec's span. So a spec above the default size keeps only a few
+   * of its events, and keys that are as quiet as a trial of that size would leave them.
    */
   public static Spec sparsely(Spec spec, long factor) {
-    WorkloadSpec workload = spec.workload();
-    long events = Math.min(MOST_EVENTS, workload.events());
-    return spec.withWorkload(workload.withSpan(workload.spanMillis() * factor, events));
+    WorkloadSpec all = spec.workload();
+    WorkloadSpec kept =
+        all.events() > MOST_EVENTS && !all.cutDown()
+            ? all.resized(
+                EVENTS_OF_AN_ADDED_GUESS, keysFor(all, EVENTS_OF_AN_ADDED_GUESS, MOST_EVENTS))
+            : all;
+    return spec.withWorkload(kept.withSpan(all.spanMillis() * factor, kept.events()));
+  }
+
+  /**
+   * With the events of a trial of the default size, or as many more as keep its inputs awake over
+   * so many times its span. It has fewer keys too, so that each is as busy as before. It is the
+   * same spec unless that saves half of the events.
+   */
+  public static Spec trimmed(Spec spec, long factor) {
+    WorkloadSpec whole = spec.workload();
+    long events = Math.max(MOST_EVENTS, eventsNeeded(spec, factor));
+    if (2 * events > whole.events() || whole.cutDown() || spec.logs() != null) {
+      return spec;
+    }
+    return spec.withWorkload(whole.resized(events, keysFor(whole, events, whole.events())));
+  }
+
+  private static int keysFor(WorkloadSpec whole, long events, long outOf) {
+    return (int) Math.max(Math.min(FEW_KEYS, whole.keys()), whole.keys() * events / outOf);
   }
 
   /** With no more events and keys than any job can afford. */

@@ -11,21 +11,40 @@ import java.util.concurrent.atomic.AtomicLong;
  * own, and so a count of its own.
  */
 public final class Headway {
+  /**
+   * How many steps an execution may have.
+   *
+   * @param inATurn bounds each turn, unless it may be a loop of timers
+   * @param inALoop a turn that has more is taken to be endless
+   * @param inAll is checked between turns, so that it cuts no loop short
+   */
+  public record Budget(long inATurn, long inALoop, long inAll) {
+    static final Budget NONE = new Budget(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+  }
+
   /** The job has made more steps than it may. No task takes this for a failure of its own. */
   public static final class Overrun extends VirtualMachineError {
     private static final long serialVersionUID = 1;
 
-    private Overrun(String message) {
+    private final boolean endless;
+
+    private Overrun(String message, boolean endless) {
       super(message);
+      this.endless = endless;
+    }
+
+    /** If not, the execution was only larger than its budget. */
+    public boolean isEndless() {
+      return endless;
     }
   }
 
   private static final ThreadLocal<Headway> OF_THREAD = ThreadLocal.withInitial(Headway::new);
 
   private AtomicLong shown = new AtomicLong();
-  private long mostInATurn = Long.MAX_VALUE;
-  private long mostInAll = Long.MAX_VALUE;
-  private long steps;
+  private Budget budget = Budget.NONE;
+  private long stepsBefore;
+  private long stepsInTurn;
   private long limit = Long.MAX_VALUE;
 
   Headway() {}
@@ -37,36 +56,57 @@ public final class Headway {
   /**
    * @param watched rises with each step, for another thread to read
    */
-  public void begin(AtomicLong watched, long stepsInATurn, long stepsInAll) {
+  public void begin(AtomicLong watched, Budget steps) {
     shown = watched;
-    mostInATurn = stepsInATurn;
-    mostInAll = stepsInAll;
-    steps = 0;
-    limit = Math.min(mostInATurn, mostInAll);
+    budget = steps;
+    stepsBefore = 0;
+    stepsInTurn = 0;
+    limit = budget.inATurn;
   }
 
   /** A step past the limit is no sign of life, so a job that catches the error is still stopped. */
   public void step() {
-    if (++steps > limit) {
-      throw overrun();
+    if (++stepsInTurn > limit) {
+      throw overrunOfATurn();
     }
     shown.lazySet(shown.getPlain() + 1);
   }
 
-  /** No task is in the middle of a call. */
-  public void turnEnds() {
-    if (steps > limit) {
-      throw overrun();
+  /**
+   * A timer has set one that is no later than itself. Under one watermark, only a series with such
+   * timers can be endless. So this turn goes on until it ends, or shows itself to be a loop.
+   */
+  public void timerGoesNoFurther() {
+    if (stepsInTurn <= limit) {
+      limit = budget.inALoop;
     }
-    limit = steps + Math.min(mostInATurn, mostInAll - steps);
   }
 
-  private Overrun overrun() {
+  /** No task is in the middle of a call. */
+  public void turnEnds() {
+    if (stepsInTurn > limit) {
+      throw overrunOfATurn();
+    }
+    stepsBefore += stepsInTurn;
+    stepsInTurn = 0;
+    limit = budget.inATurn;
+    if (stepsBefore > budget.inAll) {
+      throw beyond(budget.inAll);
+    }
+  }
+
+  private Overrun overrunOfATurn() {
+    return limit < budget.inALoop
+        ? beyond(limit)
+        : new Overrun(
+            "the job fired timers or emitted rows for over %d steps without returning to Flink, as in an endless loop"
+                .formatted(limit),
+            true);
+  }
+
+  private static Overrun beyond(long steps) {
     return new Overrun(
-        limit == mostInAll
-            ? "the trial ran out of its budget of %d steps of records, timers and rows"
-                .formatted(mostInAll)
-            : "the job fired timers or emitted rows for over %d steps without returning to Flink, as in an endless loop"
-                .formatted(mostInATurn));
+        "the trial ran out of its budget of %d steps of records, timers and rows".formatted(steps),
+        false);
   }
 }

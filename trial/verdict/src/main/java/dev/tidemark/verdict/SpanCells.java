@@ -16,7 +16,10 @@ public final class SpanCells {
   /** It had no more events than over the spec's span. */
   public static final String SPARSE = "hosting/with-sparse-events";
 
-  /** It had a few thousand events, since more were beyond the budget of a guessed span. */
+  /** It was added to a large trial, and had only a part of its events and keys. */
+  public static final String TRIMMED = "hosting/with-fewer-events-and-keys";
+
+  /** It had a few thousand events, since more were beyond the budget of a longer span. */
   public static final String FEW_EVENTS = "hosting/with-few-events";
 
   private static final String PREFIX = "hosting/with-span-times-";

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** What a watchdog sees of a job and of a {@link SequentialModel}, and what ends a busy loop. */
 class HeadwayIT {
   private static final int EVENTS = 500;
+  private static final long GUESSING_SEED = 15;
   private static final String SPEC =
       """
       pipeline:
@@ -63,7 +64,20 @@ class HeadwayIT {
     assertThat(verdict.reason()).contains("over 20050000 steps", "endless loop", place);
   }
 
+  @Test
+  void timersThatNeverEndAreNoPassThoughOnlyAGuessedSpanShowsThem() throws Exception {
+    Verdict verdict = run("idle-timers", GUESSING_SEED);
+
+    assertThat(verdict.outcome()).isEqualTo(Outcome.INCONCLUSIVE);
+    assertThat(verdict.reason()).contains("endless loop", "workload.span=");
+    assertThat(run("idle-timers").outcome()).isEqualTo(Outcome.PASS);
+  }
+
   private Verdict run(String endless) throws Exception {
+    return run(endless, 3);
+  }
+
+  private Verdict run(String endless, long seed) throws Exception {
     String job = RestlessJob.class.getName();
     String yaml =
         SPEC.formatted(
@@ -77,7 +91,7 @@ class HeadwayIT {
             Files.writeString(folder.resolve("tidemark.yaml"), yaml),
             endless.isEmpty() ? List.of() : List.of("pipeline.options.endless=" + endless));
     try (Harness harness = Harness.open(spec.spec(), spec.jars())) {
-      return harness.run(3, progress);
+      return harness.run(seed, progress);
     }
   }
 }

@@ -149,11 +149,12 @@ public final class Shrinker {
   /** The case must have the span over which the trial failed, and the waits. */
   private static Spec asItFailed(Spec own, List<String> cells) {
     long factor = SpanCells.factorIn(cells);
+    Spec sized = cells.contains(SpanCells.TRIMMED) ? Stretching.trimmed(own, factor) : own;
+    sized = cells.contains(SpanCells.FEW_EVENTS) ? Stretching.withFewEvents(sized) : sized;
     Spec spec =
         cells.contains(SpanCells.SPARSE)
-            ? Stretching.sparsely(
-                cells.contains(SpanCells.FEW_EVENTS) ? Stretching.withFewEvents(own) : own, factor)
-            : Stretching.of(own, factor);
+            ? Stretching.sparsely(sized, factor)
+            : Stretching.of(sized, factor);
     if (cells.contains(SpanCells.SHORT_WAITS)) {
       spec = Stretching.withShortWaits(spec, factor);
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.trial.plans;
 
+import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.contract.Contract;
 import dev.tidemark.trial.plans.Step.End;
 import dev.tidemark.verdict.Ending;
@@ -10,6 +11,7 @@ import dev.tidemark.verdict.PlannedSeeds;
 import dev.tidemark.verdict.Verdict;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -20,25 +22,23 @@ import java.util.function.Function;
  *
  * @param judge gives a plan's verdict
  */
-public record EarlyEnds(Contract contract, long seed, History history, Function<Plan, End> judge) {
+public record EarlyEnds(Spec spec, long seed, History history, Function<Plan, End> judge) {
   private static final int RESTORE_TURN = 0;
 
   /** An early end can only add a failure. A write that a crash left open may be such a loss. */
   public End review(End whole) {
-    Verdict own = whole.verdict();
-    boolean leftOpen = own.findings().isEmpty() && own.ending() == Ending.Kind.UNRESOLVED;
-    if (own.outcome() != Outcome.PASS && !leftOpen) {
+    if (!mayHideALoss(whole)) {
       return whole;
     }
-    for (long atMillis : endsFor(history.of(whole.source()).timeline())) {
-      Plan shorter = whole.source().with(Plan.Twist.ASIDE).endingAt(atMillis);
+    for (Plan shorter : endsOf(whole.source())) {
       End end = judge.apply(shorter);
       if (end.verdict().outcome() == Outcome.FAIL && passesWithoutFaults(shorter)) {
         return end.with(
             end.verdict()
                 .withSentence(
                     "The trial's input ended at %s, since later events would hide this."
-                        .formatted(Happening.clock(atMillis))));
+                        .formatted(
+                            Happening.clock(Objects.requireNonNull(shorter.endsAtMillis())))));
       }
     }
     return whole;
@@ -50,15 +50,44 @@ public record EarlyEnds(Contract contract, long seed, History history, Function<
     return calm.verdict().outcome() != Outcome.FAIL;
   }
 
-  List<Long> endsFor(List<Happening> timeline) {
-    List<Long> ends = skipsIn(timeline);
+  private static boolean mayHideALoss(End end) {
+    Verdict verdict = end.verdict();
+    return verdict.outcome() == Outcome.PASS
+        || (verdict.findings().isEmpty() && verdict.ending() == Ending.Kind.UNRESOLVED);
+  }
+
+  private List<Plan> endsOf(Plan whole) {
+    List<Plan> ends = new ArrayList<>();
+    skipsIn(history.of(whole).timeline()).forEach(atMillis -> ends.add(ending(whole, atMillis)));
+    Contract contract = spec.contract();
     // A window's rows are final soon, so any time is the end of some.
     if (contract.upserts()
         && contract.basis() != Contract.Basis.WINDOW
         && Math.floorMod(seed, PlannedSeeds.GROUP) == RESTORE_TURN) {
-      firstRestoredCheckpointIn(timeline).ifPresent(ends::add);
+      atARestore(whole).map(end -> trimmedAtARestore(whole).orElse(end)).ifPresent(ends::add);
     }
     return ends;
+  }
+
+  /**
+   * Any restore will do, so a large trial asks this of one with fewer events. That must first run
+   * to its end, to show when it restores.
+   */
+  private Optional<Plan> trimmedAtARestore(Plan whole) {
+    return Optional.of(whole.trimmedFor(spec))
+        .filter(trimmed -> !trimmed.equals(whole))
+        .map(trimmed -> judge.apply(trimmed.with(Plan.Twist.ASIDE)))
+        .filter(EarlyEnds::mayHideALoss)
+        .flatMap(end -> atARestore(end.source()));
+  }
+
+  private Optional<Plan> atARestore(Plan plan) {
+    return firstRestoredCheckpointIn(history.of(plan).timeline())
+        .map(atMillis -> ending(plan, atMillis));
+  }
+
+  private static Plan ending(Plan plan, long atMillis) {
+    return plan.with(Plan.Twist.ASIDE).endingAt(atMillis);
   }
 
   /** For each restart, when a source first began after records that it had not read. */

@@ -10,6 +10,7 @@ import static dev.tidemark.trial.plans.Plan.Twist.LATE_RESENDS;
 import static dev.tidemark.trial.plans.Plan.Twist.NO_FAULTS;
 import static dev.tidemark.trial.plans.Plan.Twist.SHORT_WAITS;
 import static dev.tidemark.trial.plans.Plan.Twist.SPARSE;
+import static dev.tidemark.trial.plans.Plan.Twist.TRIMMED;
 
 import dev.tidemark.sim.spi.TimersLeft;
 import dev.tidemark.spec.Assumption;
@@ -18,6 +19,7 @@ import dev.tidemark.spec.Stretching;
 import dev.tidemark.spec.WorkloadSpec;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.text.Quantities;
+import dev.tidemark.trial.plans.Observations.Hindrance;
 import dev.tidemark.trial.plans.Step.End;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.GapKind;
@@ -41,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A trial that passes and leaves a duration that no seed draws for is executed again, over a
  * longer span. If that execution does not pass, it takes the first's place. Otherwise the first
- * stands, and gains what the other has put to the test.
+ * stands, and gains what the other has put to the test. {@link Sizes} gives each its events.
  *
  * @param overOneSpan the rest of a {@code Decision}
  */
@@ -62,6 +64,8 @@ public record LongerSpans(
       Map.of(
           SPARSE,
           SpanCells.SPARSE,
+          TRIMMED,
+          SpanCells.TRIMMED,
           FEW_EVENTS,
           SpanCells.FEW_EVENTS,
           SHORT_WAITS,
@@ -77,33 +81,28 @@ public record LongerSpans(
   private static final String RESENT =
       "The trial was executed again with records that are sent again later, but sooner than assume.harmless-expiry trusts the job to forget them. Check whether a time to live or a timer was shortened by mistake. Only if the shorter time is meant, name it there, as in [seen after 30m].";
 
-  public End judge(long seed) {
-    Plan drawn = rehearsal.planOf(seed);
-    return drawn.has(SPARSE) ? guessing(seed, drawn) : judge(seed, over(drawn));
-  }
-
   /**
-   * A guess may find a failure, but never costs a job its verdict. Unless it has passed with all of
-   * the spec's events, the spec's own span decides.
+   * A drawn span may find a failure, but its size never costs a job its verdict. Unless it has
+   * passed with all of the spec's events, the seed also runs over the spec's own span.
    */
-  private End guessing(long seed, Plan drawn) {
-    End guess = over(drawn);
-    if (isBeyondItsBudget(guess) && !Stretching.withFewEvents(spec).equals(spec)) {
-      guess = over(drawn.with(FEW_EVENTS));
+  public End judge(long seed) {
+    Plan plan = rehearsal.planOf(seed);
+    // The seed's own execution comes before a smaller guess, since a recording sees the first.
+    if (!hasAllEvents(plan) && over(Plan.FIRST).verdict().outcome() == Outcome.FAIL) {
+      return over(Plan.FIRST);
     }
-    Outcome outcome = guess.verdict().outcome();
-    boolean isWhole =
-        guess.source().appliedTo(spec).workload().events() == spec.workload().events();
-    if (outcome == Outcome.FAIL || (outcome == Outcome.PASS && isWhole)) {
-      return judge(seed, guess);
+    End drawn = sizes().fitting(plan).orElse(null);
+    if (drawn != null
+        && (drawn.verdict().outcome() != Outcome.PASS || hasAllEvents(drawn.source()))) {
+      return judge(seed, drawn);
     }
     End own = judge(seed, over(Plan.FIRST));
-    if (outcome != Outcome.PASS || own.verdict().outcome() != Outcome.PASS) {
+    if (drawn == null || own.verdict().outcome() != Outcome.PASS) {
       return own;
     }
-    Plan source = guess.source();
+    Plan source = drawn.source();
     Stream<Target> gained =
-        guess.verdict().targets().stream()
+        drawn.verdict().targets().stream()
             .filter(target -> counts(target, source, own.source(), false));
     return own.with(
         own.verdict()
@@ -111,9 +110,8 @@ public record LongerSpans(
                 Target.together(Stream.concat(own.verdict().targets().stream(), gained).toList())));
   }
 
-  private static boolean isBeyondItsBudget(End end) {
-    return end.verdict().outcome() == Outcome.INCONCLUSIVE
-        && end.verdict().ending() == Ending.Kind.OUT_OF_BUDGET;
+  private boolean hasAllEvents(Plan plan) {
+    return plan.eventsUnder(spec) >= spec.workload().events();
   }
 
   private End judge(long seed, End first) {
@@ -122,40 +120,27 @@ public record LongerSpans(
         || !spec.choosesItsSpan()) {
       return first;
     }
-    Observations seen = history.of(first.source());
     List<End> passed = new ArrayList<>(List.of(first));
-    Plan resending = resending(seen.sightings().tooShortMillis());
-    if (resending != null) {
-      End resent = over(resending);
-      if (resent.verdict().outcome() != Outcome.PASS) {
-        return resent;
-      }
-      passed.add(resent);
+    Optional<End> resent =
+        Optional.ofNullable(resending(history.of(first.source()).sightings().tooShortMillis()))
+            .flatMap(sizes()::added);
+    if (resent.isPresent() && resent.get().verdict().outcome() != Outcome.PASS) {
+      return resent.get();
     }
+    resent.ifPresent(passed::add);
     if (seed % 2 != 0 && !Stretching.withDenseResends(spec).equals(spec)) {
-      End dense = over(Plan.FIRST.with(DENSE_RESENDS));
+      End dense = over(Plan.FIRST.with(DENSE_RESENDS).trimmedFor(spec));
       if (dense.verdict().outcome() == Outcome.FAIL) {
         return dense;
       }
     }
     long factor = first.source().spanFactor();
-    boolean leftToOthers =
-        first.source().has(SPARSE) || (factor == 1 && rehearsal.foresaw(spec, seen));
-    for (int count = factor > 1 ? 1 : 0;
-        !leftToOthers && count < MOST_SPANS && seen.leftMillis() > 0;
-        count++) {
-      long next =
-          factors().after(factor, seen.leftMillis(), seen.sightings().timersLeft().repeats());
-      if (next == factor) {
-        break;
-      }
-      End longer = over(Plan.FIRST.overSpanTimes(next));
+    for (End longer : stretches(first)) {
       if (longer.verdict().outcome() != Outcome.PASS) {
         return longer;
       }
       passed.add(longer);
-      factor = next;
-      seen = history.of(longer.source());
+      factor = longer.source().spanFactor();
     }
     if (letsStateRunOut(seed, passed)) {
       Plan quiet = quietKeys(history.of(first.source()));
@@ -174,6 +159,45 @@ public record LongerSpans(
     paused.ifPresent(passed::add);
     Verdict gained = first.verdict().withTargets(targetsOf(passed));
     return first.with(factor == 1 ? gained : gained.withCells(List.of(SpanCells.cell(factor))));
+  }
+
+  /** The executions over ever longer spans, of which only the last may not have passed. */
+  private List<End> stretches(End first) {
+    List<End> ends = new ArrayList<>();
+    boolean isDrawn = first.source().spanFactor() > 1;
+    if (!isDrawn && rehearsal.foresaw(spec, history.of(first.source()))) {
+      return ends;
+    }
+    Optional<End> next = stretched(first);
+    while (next.isPresent()) {
+      ends.add(next.get());
+      next =
+          ends.size() < MOST_SPANS - (isDrawn ? 1 : 0) ? stretched(next.get()) : Optional.empty();
+    }
+    return ends;
+  }
+
+  /**
+   * Empty unless a longer span could test what this execution has left. A partition comes and goes
+   * at shares of the span, so a watermark that has stood still would do so over any.
+   */
+  private Optional<End> stretched(End last) {
+    Plan plan = last.source();
+    Observations seen = history.of(plan);
+    long factor = plan.spanFactor();
+    boolean stalled =
+        seen.hindrance() == Hindrance.STANDSTILL && factors().holds(factor, seen.leftMillis());
+    if (last.verdict().outcome() != Outcome.PASS
+        || plan.has(SPARSE)
+        || seen.leftMillis() == 0
+        || stalled) {
+      return Optional.empty();
+    }
+    // Factors reckon with the repeats of all of the spec's events.
+    double share = Math.min(1, (double) plan.eventsUnder(spec) / spec.workload().events());
+    long repeats = (long) (seen.sightings().timersLeft().repeats() / share);
+    long next = factors().after(factor, seen.leftMillis(), repeats);
+    return next == factor ? Optional.empty() : sizes().added(Plan.FIRST.overSpanTimes(next));
   }
 
   /** Empty unless the seed is one in four, and none of its executions has had keys quiet enough. */
@@ -213,7 +237,11 @@ public record LongerSpans(
                 1,
                 QUIET_SPANS * spec.workload().spanMillis(),
                 seen.sightings().timersLeft().repeats());
-    return Plan.FIRST.overSpanTimes(factor).with(SHORT_WAITS, NO_FAULTS);
+    return Plan.FIRST.overSpanTimes(factor).with(SHORT_WAITS, NO_FAULTS).trimmedFor(spec);
+  }
+
+  private Sizes sizes() {
+    return new Sizes(spec, history, this::over);
   }
 
   private SpanFactors factors() {
@@ -287,7 +315,7 @@ public record LongerSpans(
     if (longer.spanFactor() == 1) {
       return overOneSpan.apply(longer);
     }
-    if (longer.has(SPARSE) && isBeyondItsBudget(control(longer))) {
+    if (sizes().ranOut(control(longer))) {
       return control(longer);
     }
     Plan plan = fairToRestores(longer);
@@ -345,6 +373,13 @@ public record LongerSpans(
               "The trial ran with workload.span=%s and workload.events=%d, for its timers, windows and bounds to pass with records still to come."
                   .formatted(Quantities.spellDuration(longer.spanMillis()), longer.events()));
       cells.add(SpanCells.cell(plan.spanFactor()));
+    }
+    if (!hasAllEvents(plan)) {
+      WorkloadSpec fewer = plan.appliedTo(spec).workload();
+      verdict =
+          verdict.withSentence(
+              "This showed in a smaller execution, of %d events over %d keys."
+                  .formatted(fewer.events(), fewer.keys()));
     }
     if (plan.has(DENSE_RESENDS)) {
       verdict =

@@ -3,9 +3,11 @@ package dev.tidemark.trial.plans;
 import dev.tidemark.oracle.fine.TimeCopies;
 import dev.tidemark.sim.spi.Sightings;
 import dev.tidemark.spec.faults.Fault;
+import dev.tidemark.taps.Headway;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.Happening;
 import dev.tidemark.verdict.Verdict;
+import dev.tidemark.workload.code.TooManyRowsException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param planned the faults that were to strike
  * @param timeline what happened, of which the verdict of a pass keeps nothing
  * @param copies null unless the plan has them watched
+ * @param hindrance what kept it from testing its span
  */
 public record Observations(
     Verdict verdict,
@@ -33,7 +36,25 @@ public record Observations(
     @Nullable String wholeTrace,
     List<Fault> planned,
     List<Happening> timeline,
-    @Nullable TimeCopies copies) {
+    @Nullable TimeCopies copies,
+    Hindrance hindrance) {
+
+  public enum Hindrance {
+    NONE,
+    /** Some operator's watermark stood still until the input ended, with timers waiting. */
+    STANDSTILL,
+    /** It had more steps or rows than it may, and fewer events would have fewer. */
+    TOO_LARGE,
+    /** One turn did not end. */
+    LOOP;
+
+    public static Hindrance of(Throwable thrown) {
+      if (thrown instanceof Headway.Overrun overrun) {
+        return overrun.isEndless() ? LOOP : TOO_LARGE;
+      }
+      return thrown instanceof TooManyRowsException ? TOO_LARGE : NONE;
+    }
+  }
 
   public Observations with(Verdict other) {
     return new Observations(
@@ -46,7 +67,8 @@ public record Observations(
         wholeTrace,
         planned,
         timeline,
-        copies);
+        copies,
+        hindrance);
   }
 
   /** The longest timer or duration that only a longer span could test, or 0. */

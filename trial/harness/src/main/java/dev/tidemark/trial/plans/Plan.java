@@ -41,6 +41,8 @@ public record Plan(
     SMALL,
     /** Its longer span is a guess, and has no more events than the spec's. */
     SPARSE,
+    /** It has only the events and keys that its question needs: see {@link Sizes}. */
+    TRIMMED,
     /** It has the few events and keys of a rehearsal, since more were beyond its budget. */
     FEW_EVENTS,
     /** No aborted record upstream can be read. */
@@ -105,6 +107,16 @@ public record Plan(
     return new Plan(spanFactor, all, ownSinks, everyRowOf, lessons, ties, endsAtMillis);
   }
 
+  /** The same plan, unless the spec is large enough for fewer events to matter. */
+  Plan trimmedFor(Spec own) {
+    Plan trimmed = with(Twist.TRIMMED);
+    return trimmed.eventsUnder(own) < eventsUnder(own) ? trimmed : this;
+  }
+
+  long eventsUnder(Spec own) {
+    return appliedTo(own).workload().events();
+  }
+
   Plan overSpanTimes(long factor) {
     return new Plan(factor, twists, ownSinks, everyRowOf, lessons, ties, endsAtMillis);
   }
@@ -132,12 +144,13 @@ public record Plan(
 
   /** The spec with this plan's span, timing and faults. */
   public Spec appliedTo(Spec own) {
-    Spec spec = has(Twist.SMALL) || has(Twist.FEW_EVENTS) ? Stretching.withFewEvents(own) : own;
+    Spec spec = has(Twist.TRIMMED) ? Stretching.trimmed(own, spanFactor) : own;
+    spec = has(Twist.SMALL) || has(Twist.FEW_EVENTS) ? Stretching.withFewEvents(spec) : spec;
     if (spanFactor > 1) {
       spec =
           has(Twist.SPARSE)
               ? Stretching.sparsely(spec, spanFactor)
-              : Stretching.of(own, spanFactor);
+              : Stretching.of(spec, spanFactor);
     }
     spec = has(Twist.LATE_RESENDS) ? Stretching.withLateResends(spec) : spec;
     spec = has(Twist.DENSE_RESENDS) ? Stretching.withDenseResends(spec) : spec;

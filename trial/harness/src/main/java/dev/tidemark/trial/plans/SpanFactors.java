@@ -45,7 +45,10 @@ record SpanFactors(Spec spec) {
   /** For a span that nothing asks for, and that may cost no more than a timer for each event. */
   long guessing(long spanMillis, long repeats) {
     return doubled(
-        1, (double) spanMillis, repeats, Stretching.sparsely(spec, 1).workload().events());
+        1,
+        (double) spanMillis,
+        repeats,
+        Math.min(Stretching.MOST_EVENTS, spec.workload().events()));
   }
 
   /**

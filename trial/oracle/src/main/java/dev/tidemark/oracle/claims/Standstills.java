@@ -191,6 +191,12 @@ public final class Standstills {
         .actual(Words.time(operator.watermark()));
   }
 
+  /** Whether some operator's timers waited for a watermark that stood still, rightly or not. */
+  public boolean anyHeldATimer() {
+    return operators.stream()
+        .anyMatch(operator -> stoodStill(operator) && operator.firstTimerLeft() != Long.MAX_VALUE);
+  }
+
   /** By the name of each operator of which the trial can tell, whether its event time moved. */
   public Map<String, Boolean> moved() {
     Map<String, Boolean> moved = new TreeMap<>();

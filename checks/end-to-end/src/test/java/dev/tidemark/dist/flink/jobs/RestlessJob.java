@@ -2,16 +2,21 @@ package dev.tidemark.dist.flink.jobs;
 
 import dev.tidemark.api.contract.SequentialModel;
 import dev.tidemark.api.contract.Values;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.common.functions.OpenContext;
+import org.apache.flink.api.common.state.ValueState;
+import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
 import org.apache.flink.util.Collector;
 
 /**
  * Passes each event on, and sets many timers for it that emit nothing. With the option {@code
- * endless}, its {@code timers} or its {@code rows} never end.
+ * endless}, its {@code timers} or its {@code rows} never end. Its {@code idle-timers} never end
+ * once a key has been quiet for a day.
  */
 public final class RestlessJob {
   public static final int TIMERS_PER_EVENT = 100;
@@ -48,9 +53,15 @@ public final class RestlessJob {
   private static final class Timers extends KeyedProcessFunction<String, Row, Row> {
     private static final long serialVersionUID = 1;
     private final String endless;
+    private transient ValueState<Long> lastTime;
 
     Timers(String endless) {
       this.endless = endless;
+    }
+
+    @Override
+    public void open(OpenContext context) {
+      lastTime = getRuntimeContext().getState(new ValueStateDescriptor<>("last", Long.class));
     }
 
     @Override
@@ -67,10 +78,19 @@ public final class RestlessJob {
     }
 
     @Override
-    public void onTimer(long time, OnTimerContext context, Collector<Row> out) {
-      if (endless.equals("timers")) {
+    public void onTimer(long time, OnTimerContext context, Collector<Row> out) throws IOException {
+      if (endless.equals("timers") || (endless.equals("idle-timers") && followsAQuietDay(time))) {
         context.timerService().registerEventTimeTimer(time);
       }
+    }
+
+    private boolean followsAQuietDay(long time) throws IOException {
+      Long last = lastTime.value();
+      if (last != null && time - last > Duration.ofDays(1).toMillis()) {
+        return true;
+      }
+      lastTime.update(time);
+      return false;
     }
   }
 }

@@ -4,6 +4,7 @@ import dev.tidemark.flink.lineage.Register;
 import dev.tidemark.sim.spi.InputReach;
 import dev.tidemark.sim.spi.TaskHost;
 import dev.tidemark.spec.contract.Contract;
+import dev.tidemark.taps.Headway;
 import dev.tidemark.taps.OperatorTime;
 import dev.tidemark.taps.TimerTimes;
 import java.util.ArrayList;
@@ -149,6 +150,7 @@ public final class EventTimers {
     private final Register register;
     private final TaskHost host;
     private final InputReach reach;
+    private final Headway headway = Headway.ofThisThread();
     private final boolean endless;
     private final boolean setsOwn;
     private boolean ending;
@@ -245,6 +247,9 @@ public final class EventTimers {
       }
       if (firing != null && !ending && (setsOwn || namespace instanceof GlobalWindow)) {
         expiries.aTimerSetsAnother();
+      }
+      if (firing != null && time <= firingTime) {
+        headway.timerGoesNoFurther();
       }
       if (!ending && course.watermark != Long.MIN_VALUE && time > course.watermark) {
         course.longestWaitMillis = Math.max(course.longestWaitMillis, time - course.watermark);
