@@ -6,6 +6,7 @@ import dev.tidemark.workload.code.StageModel;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -73,12 +74,13 @@ record ModelRerun(StageCode code, Wiring wiring, ModelHistory history) {
     Map<Output, Integer> counts = new HashMap<>();
     for (StageModel.Key key : keys.values()) {
       model.fireTimers(key, Long.MAX_VALUE, true);
-      key.emitted.stream()
-          .skip(lastOnly ? Math.max(0, key.emitted.size() - 1) : 0)
+      List<StageModel.Emitted> records = key.emitted();
+      records.stream()
+          .skip(lastOnly ? Math.max(0, records.size() - 1) : 0)
           .forEach(
               record ->
                   counts.merge(
-                      new Output(key.number, LongList.of(record.values())), 1, Integer::sum));
+                      new Output(key.number, LongList.of(record.values)), 1, Integer::sum));
     }
     return counts;
   }

@@ -14,14 +14,13 @@ import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.stages.StageCode;
 import dev.tidemark.workload.code.StageModel;
 import dev.tidemark.workload.code.StageValues;
-import java.util.Arrays;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +45,7 @@ final class ModelRule extends Rule {
   private final Deadline deadline;
   private final Expected terms = new Expected();
 
-  private final Map<Long, TrueRecord.Suspect> suspects = new HashMap<>();
+  private final Long2ObjectMap<TrueRecord.Suspect> suspects = new Long2ObjectOpenHashMap<>();
 
   /** The keys with a record that was late only by a watermark which the operator had lost. */
   private final Set<Integer> metLostWatermark = new HashSet<>();
@@ -132,10 +131,11 @@ final class ModelRule extends Rule {
   }
 
   private String keyText(long[] fields) {
-    return Arrays.stream(Objects.requireNonNull(code.key()))
-        .mapToObj(place -> values.box(fields[place], code.incoming().slots().get(place).type()))
-        .map(String::valueOf)
-        .collect(Collectors.joining(", "));
+    StringJoiner text = new StringJoiner(", ");
+    for (int place : Objects.requireNonNull(code.key())) {
+      text.add(String.valueOf(values.box(fields[place], code.incoming().slots().get(place).type())));
+    }
+    return text.toString();
   }
 
   @Override
@@ -154,22 +154,22 @@ final class ModelRule extends Rule {
       model.stopTimersAfter(wiring.timers.stoppedAfter());
       model.fireUntilItEmits(key, emission.passed);
     }
-    StageModel.Emitted next = key == null || blind ? null : key.emitted.poll();
+    StageModel.Emitted next = key == null || blind ? null : key.takeEmitted();
     if (key != null && next != null) {
       // What a timer emits has its time.
-      if (next.ofATimer() && emission.time == key.lastFired) {
-        timers.gave(next.time());
-        timers.emitted(next.dueTime(), emission.time);
+      if (next.ofATimer && emission.time == key.lastFired) {
+        timers.gave(next.time);
+        timers.emitted(next.dueTime, emission.time);
       }
-      deadline.met(terms.of(next.time(), next.dueTime(), next.since()));
+      deadline.met(terms.of(next.time, next.dueTime, next.since));
       send(
           new TrueRecord(
               emission.lineage,
-              next.time(),
-              next.values(),
+              next.time,
+              next.values,
               null,
               suspects.get(emission.key),
-              sessions == null ? List.of() : sessions.namedBy(emission.key, next.values())));
+              sessions == null ? List.of() : sessions.namedBy(emission.key, next.values)));
       return;
     }
     if (!blind) {
@@ -217,10 +217,10 @@ final class ModelRule extends Rule {
     for (StageModel.Key key : history.keys) {
       // A periodic timer that the job has dropped would never end, and what it owes shows by then.
       fireTimers(key, horizon, false);
-      if (key.emitted.isEmpty()) {
+      if (!key.hasEmitted()) {
         fireTimers(key, Long.MAX_VALUE, false);
       }
-      for (StageModel.Emitted record : key.emitted) {
+      for (StageModel.Emitted record : key.emitted()) {
         reports.add(
             LOST,
             name,

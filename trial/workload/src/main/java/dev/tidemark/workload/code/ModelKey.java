@@ -1,12 +1,10 @@
 package dev.tidemark.workload.code;
 
 import dev.tidemark.workload.events.Event;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What one run of a model keeps of a key. */
-final class ModelKey {
+final class ModelKey extends TimedKey {
   /** As {@link Event#key}. */
   final long id;
 
@@ -16,18 +14,8 @@ final class ModelKey {
   /** The model always gets this one object, so its maps neither hash nor compare the characters. */
   @Nullable String text;
 
-  /** By its time, the watermark at which each timer was set. */
-  @Nullable NavigableMap<Long, Long> timers;
-
   ModelKey(long id, int number) {
     this.id = id;
     this.number = number;
-  }
-
-  NavigableMap<Long, Long> timersToChange() {
-    if (timers == null) {
-      timers = new TreeMap<>();
-    }
-    return timers;
   }
 }

@@ -50,8 +50,10 @@ public final class ModelTimers {
   }
 
   public void oneIsDeleted(long key, long time) {
-    pending.computeIfPresent(
-        time, (same, byKey) -> byKey.remove(key) != null && byKey.isEmpty() ? null : byKey);
+    if (!pending.isEmpty()) {
+      pending.computeIfPresent(
+          time, (same, byKey) -> byKey.remove(key) != null && byKey.isEmpty() ? null : byKey);
+    }
   }
 
   /** Whether the model has set a timer or asked for a watermark. */

@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Shows an array of longs to a user's class by name, and lets it set some of them. */
 public final class NamedValues implements Values {
-  private record Slot(int index, Type type, boolean settable) {}
+  private record Slot(int index, Type type, boolean settable) {
+    boolean isWhole() {
+      return type.kind() == Type.Kind.EXACT && type.scale() == 0;
+    }
+  }
 
   private final Map<String, Slot> slots = new LinkedHashMap<>();
   private final Texts texts;
@@ -37,7 +41,8 @@ public final class NamedValues implements Values {
   }
 
   public void add(String name, int index, Type type, boolean settable) {
-    slots.put(name, new Slot(index, type, settable));
+    // The user's class asks with a constant, which is then found without comparing characters.
+    slots.put(name.intern(), new Slot(index, type, settable));
   }
 
   public void add(OpaqueFields fields) {
@@ -65,11 +70,22 @@ public final class NamedValues implements Values {
 
   @Override
   public @Nullable Object get(String name) {
-    if (opaque != null && !slots.containsKey(name) && opaque.indexOf(name) >= 0) {
-      return deletes ? null : opaque.of(version, time, values).get(opaque.indexOf(name)).value();
+    Slot slot = slots.get(name);
+    if (slot != null) {
+      return Boxing.box(values[slot.index()], slot.type(), texts);
     }
-    Slot slot = slot(name);
-    return Boxing.box(values[slot.index()], slot.type(), texts);
+    if (opaque == null || opaque.indexOf(name) < 0) {
+      throw unknown(name);
+    }
+    return deletes ? null : opaque.of(version, time, values).get(opaque.indexOf(name)).value();
+  }
+
+  @Override
+  public long getLong(String name) {
+    Slot slot = slots.get(name);
+    return slot != null && slot.isWhole() && values[slot.index()] != Type.NULL
+        ? values[slot.index()]
+        : Values.super.getLong(name);
   }
 
   @Override
@@ -87,8 +103,12 @@ public final class NamedValues implements Values {
   private Slot slot(String name) {
     Slot slot = slots.get(name);
     if (slot == null) {
-      throw new IllegalArgumentException(Nearest.unknown("field", name, slots.keySet()));
+      throw unknown(name);
     }
     return slot;
+  }
+
+  private IllegalArgumentException unknown(String name) {
+    return new IllegalArgumentException(Nearest.unknown("field", name, slots.keySet()));
   }
 }

@@ -2,29 +2,28 @@ package dev.tidemark.workload.code;
 
 import dev.tidemark.api.contract.SequentialModel;
 import dev.tidemark.api.contract.Values;
+import dev.tidemark.spec.contract.Texts;
 import dev.tidemark.spec.stages.Layout;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.stages.StageCode;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the user's model of one stage, and keeps its timers. A restart resets the static fields of
- * all the user's code, so after one a new instance is given every call again.
+ * all the user's code. So unless the model is {@link SelfContained}, a new instance is then given
+ * every call again.
  */
 public final class StageModel implements SequentialModel.Context {
-  /** One key's timers, each with the watermark at which it was set, and its unpaired records. */
-  public static final class Key {
+  /** One key's timers, and its unpaired records. */
+  public static final class Key extends TimedKey {
     public final int number;
     public final String text;
-    public final Queue<Emitted> emitted = new ArrayDeque<>(0);
 
     /** The caller's note of when it last gave the key a record. */
     public int lastGiven;
@@ -32,29 +31,76 @@ public final class StageModel implements SequentialModel.Context {
     /** The caller's note of the operator's last timer for the key. */
     public long lastFired = Long.MIN_VALUE;
 
+    /** Among the trial's texts, once the model has emitted it. */
+    long textNumber = Texts.UNKNOWN;
+
     /** The highest time or watermark of its calls so far. */
     private long reached = Long.MIN_VALUE;
 
-    /** None of its timers is earlier. It spares most calls a look at them. */
-    private long firstTimer = Long.MAX_VALUE;
-
-    private final NavigableMap<Long, Long> timers = new TreeMap<>();
+    private @Nullable Emitted oldest;
+    private @Nullable Emitted newest;
 
     public Key(int number, String text) {
       this.number = number;
       this.text = text;
     }
+
+    public boolean hasEmitted() {
+      return oldest != null;
+    }
+
+    /** Removes the oldest of its records. */
+    public @Nullable Emitted takeEmitted() {
+      Emitted taken = oldest;
+      oldest = taken == null ? null : taken.next;
+      newest = oldest == null ? null : newest;
+      return taken;
+    }
+
+    /** From the oldest on. */
+    public List<Emitted> emitted() {
+      List<Emitted> all = new ArrayList<>();
+      for (Emitted each = oldest; each != null; each = each.next) {
+        all.add(each);
+      }
+      return all;
+    }
+
+    private void add(Emitted record) {
+      if (newest == null) {
+        oldest = record;
+      } else {
+        newest.next = record;
+      }
+      newest = record;
+    }
   }
 
-  /**
-   * A record that the model has emitted.
-   *
-   * @param since its key's {@link Key#lastGiven} at the time
-   * @param dueTime if a timer gave it, the event time by which a job can emit it, though it sorts
-   *     its events first
-   */
-  @SuppressWarnings("ArrayRecordComponent")
-  public record Emitted(long time, long[] values, int since, boolean ofATimer, long dueTime) {}
+  /** A record that the model has emitted. */
+  public static final class Emitted {
+    public final long time;
+    public final long[] values;
+    public final boolean ofATimer;
+
+    /** Its key's {@link Key#lastGiven} at the time. */
+    public final int since;
+
+    /**
+     * If a timer gave it, the event time by which a job can emit it, though it sorts its events
+     * first.
+     */
+    public final long dueTime;
+
+    private @Nullable Emitted next;
+
+    private Emitted(Call cause, long[] values) {
+      this.values = values;
+      time = cause.time;
+      ofATimer = cause.values == null;
+      since = cause.key.lastGiven;
+      dueTime = cause.key.reached;
+    }
+  }
 
   /**
    * A timer's has no values.
@@ -75,6 +121,7 @@ public final class StageModel implements SequentialModel.Context {
   private static final int MAX_TIMERS_AHEAD = 10_000;
 
   private final Layout emits;
+  private final EmittedFields fields;
   private final Stage stage;
   private final String type;
   private final StageValues values;
@@ -85,6 +132,10 @@ public final class StageModel implements SequentialModel.Context {
   private final ModelTimers lengths = new ModelTimers();
   private @Nullable SequentialModel instance;
   private Call inHand = new Call(new Key(-1, ""), 0, 0, 0, null);
+
+  /** Unknown until the first restart. */
+  private @Nullable Boolean outlivesRestarts;
+
   private boolean repeating;
   private boolean broken;
   private boolean usesWatermarks;
@@ -101,6 +152,7 @@ public final class StageModel implements SequentialModel.Context {
     Stage.Model model = Objects.requireNonNull(stage.model());
     type = model.type();
     emits = model.layout(stage.name());
+    fields = values.reader(emits);
     viewer = values.viewer(code.incoming());
     isTheFirst = values.modelTimers.putIfAbsent(stage.name(), lengths) == null;
   }
@@ -121,35 +173,29 @@ public final class StageModel implements SequentialModel.Context {
    * @param moved whether it is known to have moved since any was set
    */
   public void fireTimers(Key key, long watermark, boolean moved) {
-    if (watermark < key.firstTimer) {
-      return;
-    }
-    for (int fired = 0; !key.timers.isEmpty() && !broken; fired++) {
-      Map.Entry<Long, Long> next = key.timers.firstEntry();
-      if (next.getKey() > watermark || (next.getValue() >= watermark && fired == 0 && !moved)) {
-        key.firstTimer = next.getKey();
+    for (int fired = 0; key.hasTimer() && key.firstTimer() <= watermark && !broken; fired++) {
+      if (key.firstSetAt() >= watermark && fired == 0 && !moved) {
         return;
       }
       if (fired == MAX_TIMERS_IN_A_ROW) {
         giveUp("keeps setting timers, and never ends");
         return;
       }
-      key.timers.pollFirstEntry();
-      call(new Call(key, 0, next.getKey(), next.getKey(), null));
+      long time = key.takeFirstTimer();
+      call(new Call(key, 0, time, time, null));
     }
-    key.firstTimer = Long.MAX_VALUE;
   }
 
   /** Fires one timer after the other, up to a watermark, until the key has a record to pair. */
   public void fireUntilItEmits(Key key, long watermark) {
     for (int fired = 0;
         fired < MAX_TIMERS_AHEAD
-            && key.emitted.isEmpty()
-            && !key.timers.isEmpty()
-            && key.timers.firstKey() <= watermark
+            && !key.hasEmitted()
+            && key.hasTimer()
+            && key.firstTimer() <= watermark
             && !broken;
         fired++) {
-      fireTimers(key, key.timers.firstKey(), true);
+      fireTimers(key, key.firstTimer(), true);
     }
   }
 
@@ -164,7 +210,10 @@ public final class StageModel implements SequentialModel.Context {
   }
 
   public void restarted() {
-    instance = null;
+    if (instance != null && outlivesRestarts == null) {
+      outlivesRestarts = values.outlivesRestarts(type);
+    }
+    instance = Boolean.TRUE.equals(outlivesRestarts) ? instance : null;
   }
 
   private void call(Call call) {
@@ -208,14 +257,7 @@ public final class StageModel implements SequentialModel.Context {
           "it emits to '" + stage.name() + "', not '" + output + "'");
     }
     if (!repeating) {
-      Key key = inHand.key;
-      key.emitted.add(
-          new Emitted(
-              inHand.time,
-              values.record(emits, row),
-              key.lastGiven,
-              inHand.values == null,
-              key.reached));
+      inHand.key.add(new Emitted(inHand, fields.record(row, inHand.key)));
     }
   }
 
@@ -241,8 +283,7 @@ public final class StageModel implements SequentialModel.Context {
     usesWatermarks = true;
     boolean lastTimer = inHand.values == null && inHand.time > timersStopAfter;
     if (!repeating && !lastTimer) {
-      inHand.key.firstTimer = Math.min(inHand.key.firstTimer, time);
-      inHand.key.timers.putIfAbsent(time, inHand.watermark);
+      inHand.key.setTimer(time, inHand.watermark);
       lengths.oneIsSet(inHand.key.number, time, inHand.key.reached);
     }
   }
@@ -250,7 +291,7 @@ public final class StageModel implements SequentialModel.Context {
   @Override
   public void deleteTimer(long time) {
     if (!repeating) {
-      inHand.key.timers.remove(time);
+      inHand.key.deleteTimer(time);
       lengths.oneIsDeleted(inHand.key.number, time);
     }
   }

@@ -7,10 +7,10 @@ import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.spec.stages.GraphCode;
 import dev.tidemark.spec.stages.Layout;
-import dev.tidemark.spec.text.Nearest;
 import dev.tidemark.workload.format.Boxing;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +25,9 @@ public final class StageValues {
   private final BoundaryWatch watch;
   private final Function<String, SequentialModel> models;
   private final UnaryOperator<SequentialModel> watched;
+
+  /** By their names, the classes of the models that have been made. */
+  private final Map<String, Class<?>> classes = new LinkedHashMap<>();
 
   public StageValues(
       GraphCode code,
@@ -51,7 +54,13 @@ public final class StageValues {
   /** A new instance of the user's class. */
   SequentialModel model(String type, boolean ofSurvivingHistory) {
     SequentialModel model = models.apply(type);
+    classes.put(type, model.getClass());
     return SpecCalls.ofThisThread().around(ofSurvivingHistory ? watched.apply(model) : model);
+  }
+
+  /** Whether an instance that has been made can go on after a restart of the job. */
+  boolean outlivesRestarts(String type) {
+    return SelfContained.is(type, Objects.requireNonNull(classes.get(type)).getClassLoader());
   }
 
   public @Nullable Object box(long value, Type type) {
@@ -79,30 +88,8 @@ public final class StageValues {
     };
   }
 
-  /** The inverse of {@link #describe}. It throws for a field or a value that does not fit. */
-  long[] record(Layout layout, Map<String, ?> fields) {
-    @Nullable Object[] given = new Object[layout.size()];
-    int known = 0;
-    for (int place = 0; place < given.length; place++) {
-      given[place] = fields.get(layout.slots().get(place).name());
-      known += given[place] == null ? 0 : 1;
-    }
-    if (known < fields.size()) {
-      requireKnownNames(layout, fields);
-    }
-    long[] record = new long[given.length];
-    for (int place = 0; place < given.length; place++) {
-      Layout.Slot slot = layout.slots().get(place);
-      record[place] = Boxing.unbox(slot.name(), given[place], slot.type(), texts);
-    }
-    return record;
-  }
-
-  private static void requireKnownNames(Layout layout, Map<String, ?> fields) {
-    for (String name : fields.keySet()) {
-      if (layout.indexOf(name) < 0) {
-        throw new IllegalArgumentException(Nearest.unknown("field", name, layout.names()));
-      }
-    }
+  /** The inverse of {@link #describe}. */
+  EmittedFields reader(Layout layout) {
+    return new EmittedFields(layout, texts);
   }
 }

@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -164,7 +163,7 @@ public final class UserModel {
 
     public void end(Reversal reversal) {
       keys.values().stream()
-          .filter(each -> each.timers != null)
+          .filter(ModelKey::hasTimer)
           .sorted(Comparator.comparingLong(each -> each.id))
           .forEach(each -> fireTimers(each, Long.MAX_VALUE, reversal));
       call(() -> model.onEnd(this));
@@ -192,11 +191,10 @@ public final class UserModel {
 
     /** As in Flink, a timer that is set in the past waits for the watermark to move. */
     private void fireTimers(ModelKey owner, long reached, Reversal reversal) {
-      NavigableMap<Long, Long> own = owner.timers;
-      for (int fired = 0, beyond = 0; own != null && !own.isEmpty(); fired++) {
-        Map.Entry<Long, Long> next = own.firstEntry();
-        boolean waits = next.getKey() > reached || (next.getValue() >= reached && fired == 0);
-        if (waits != reversal.applies(owner.id, next.getKey(), next.getValue())) {
+      for (int fired = 0, beyond = 0; owner.hasTimer(); fired++) {
+        boolean waits =
+            owner.firstTimer() > reached || (owner.firstSetAt() >= reached && fired == 0);
+        if (waits != reversal.applies(owner.id, owner.firstTimer(), owner.firstSetAt())) {
           return;
         }
         if (fired == MAX_TIMERS_IN_A_ROW) {
@@ -204,9 +202,8 @@ public final class UserModel {
               "the timers of the model " + contract.model() + " keep setting timers, and never end",
               null);
         }
-        own.pollFirstEntry();
         key = owner;
-        time = next.getKey();
+        time = owner.takeFirstTimer();
         watermark = time;
         beyond += time > workload.horizon() ? 1 : 0;
         lastTimer = time > timersStopAfter || beyond > MOST_TIMERS_BEYOND_THE_HORIZON;
@@ -269,14 +266,14 @@ public final class UserModel {
     @Override
     public void setTimer(long at) {
       if (!lastTimer) {
-        key.timersToChange().putIfAbsent(at, watermark);
+        key.setTimer(at, watermark);
         lengths.oneIsSet(key.id, at, Math.max(time, watermark));
       }
     }
 
     @Override
     public void deleteTimer(long at) {
-      key.timersToChange().remove(at);
+      key.deleteTimer(at);
       lengths.oneIsDeleted(key.id, at);
     }
   }

@@ -116,8 +116,8 @@ record ModelRun(SceneEvents scene, ModelLoader models, Pace pace) {
     }
     keys.values().forEach(key -> model.fireTimers(key, Long.MAX_VALUE, true));
     return keys.values().stream()
-        .flatMap(key -> key.emitted.stream())
-        .map(record -> new Evaluation.Stamped(record.time(), record.values()))
+        .flatMap(key -> key.emitted().stream())
+        .map(record -> new Evaluation.Stamped(record.time, record.values))
         .sorted(Comparator.comparingLong(Evaluation.Stamped::time))
         .toList();
   }
