@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  * <em>strange</em>. An expected row that is left over is <em>missing</em>.
  */
 public final class Difference {
+  /** Takes the same range of two arrays of rows, and changes neither. */
+  public interface Pairs {
+    void accept(int[] expected, int[] actual, int from, int to);
+  }
+
   /** How many missing rows are tried as the one that a strange row should have been. */
   private static final int COUNTERPARTS_TRIED = 20_000;
 
@@ -55,14 +59,8 @@ public final class Difference {
     this.expected = expected;
     this.actual = actual;
     expected.alignWith(actual);
-    wanted =
-        new SortedRows(
-            expected,
-            withReplaced
-                ? expected.sorted(IntStream.range(0, expected.size()).toArray())
-                : expected.standing());
-    found =
-        new SortedRows(actual, only == null ? actual.standing() : actual.sorted(only.toIntArray()));
+    wanted = withReplaced ? expected.all() : expected.standing();
+    found = only == null ? actual.standing() : actual.sorted(only.toIntArray());
     int from = 0;
     int free = 0;
     for (int place = 0; place < found.rows.length; place++) {
@@ -102,11 +100,10 @@ public final class Difference {
   }
 
   /** If the tables are equal: shows each group of expected rows that look alike, with their own. */
-  public void forEachPair(BiConsumer<int[], int[]> action) {
+  public void forEachPair(Pairs action) {
     for (int from = 0, to = 1; from < wanted.rows.length; to++) {
       if (to == wanted.rows.length || order(to - 1, to) != 0) {
-        action.accept(
-            Arrays.copyOfRange(wanted.rows, from, to), Arrays.copyOfRange(found.rows, from, to));
+        action.accept(wanted.rows, found.rows, from, to);
         from = to;
       }
     }
@@ -138,15 +135,8 @@ public final class Difference {
     return -1;
   }
 
-  /** The order of the tables' sort, but 0 wherever the first floats are within the tolerance. */
   private int order(int wantedPlace, int foundPlace) {
-    int order = Long.compare(wanted.identities[wantedPlace], found.identities[foundPlace]);
-    if (order != 0) {
-      return order;
-    }
-    double truth = wanted.firstFloats[wantedPlace];
-    double value = found.firstFloats[foundPlace];
-    return near(truth, value) ? 0 : Double.compare(truth, value);
+    return wanted.order(wantedPlace, found, foundPlace, expected.output.tolerance());
   }
 
   private boolean near(double truth, double value) {

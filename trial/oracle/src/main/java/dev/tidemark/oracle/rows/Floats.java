@@ -109,7 +109,7 @@ final class Floats {
     chosenStarts = new int[identities.size() + 1];
     numbers.forEach(
         0,
-        byNumber.stream().anyMatch(field -> field.fractional) ? numbers.size() : 0,
+        any() ? numbers.size() : 0,
         number -> {
           int row = (int) (number[ROW_AND_FIELD] >> Integer.SIZE);
           Field field = byNumber.get((int) number[ROW_AND_FIELD]);
@@ -125,6 +125,11 @@ final class Floats {
     }
     byNumber.forEach(field -> field.takenOut = field.fractional ? identities.size() : 0);
     return true;
+  }
+
+  /** Whether any field has the tolerance. */
+  boolean any() {
+    return byNumber.stream().anyMatch(field -> field.fractional);
   }
 
   int count(int row) {

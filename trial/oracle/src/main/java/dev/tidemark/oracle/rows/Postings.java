@@ -37,31 +37,31 @@ public final class Postings {
    */
   public void post(RowTable predicted, IntFunction<Expected> terms) {
     predicted.alignWith(actual);
-    int[] wanted = predicted.sorted(IntStream.range(0, predicted.size()).toArray());
-    int[] found =
-        actual.sorted(
-            IntStream.range(0, actual.size())
-                .filter(row -> writes.batch(row).survived())
-                .toArray());
+    double tolerance = actual.output.tolerance();
+    SortedRows wanted = predicted.all();
+    SortedRows found = survivors();
     int[] soleMatches = new int[actual.size()];
     Arrays.fill(soleMatches, -1);
     int next = 0;
-    for (int from = 0, to = 1; from < wanted.length; to++) {
-      if (to < wanted.length && order(predicted, wanted[to - 1], predicted, wanted[to], 2) == 0) {
+    for (int from = 0, to = 1; from < wanted.rows.length; to++) {
+      if (to < wanted.rows.length && wanted.order(to - 1, wanted, to, 2 * tolerance) == 0) {
         continue;
       }
-      while (next < found.length && order(predicted, wanted[from], actual, found[next], 1) > 0) {
+      while (next < found.rows.length && wanted.order(from, found, next, tolerance) > 0) {
         next++;
       }
       int first = next;
-      while (next < found.length && order(predicted, wanted[to - 1], actual, found[next], 1) >= 0) {
+      while (next < found.rows.length && wanted.order(to - 1, found, next, tolerance) >= 0) {
         next++;
       }
       if (to == from + 1 && next == first + 1) {
-        Invariant.check(soleMatches[found[first]] < 0, "a write is one row", "two rows");
-        soleMatches[found[first]] = wanted[from];
+        Invariant.check(soleMatches[found.rows[first]] < 0, "a write is one row", "two rows");
+        soleMatches[found.rows[first]] = wanted.rows[from];
       } else if (next > first) {
-        pair(Arrays.copyOfRange(wanted, from, to), Arrays.copyOfRange(found, first, next), terms);
+        pair(
+            Arrays.copyOfRange(wanted.rows, from, to),
+            Arrays.copyOfRange(found.rows, first, next),
+            terms);
       }
       from = to;
     }
@@ -73,19 +73,11 @@ public final class Postings {
     }
   }
 
-  /**
-   * The order of the tables' sort, but 0 wherever the first floats are within so many tolerances.
-   */
-  private static int order(RowTable one, int row, RowTable other, int otherRow, int tolerances) {
-    int order = Long.compare(one.identity(row), other.identity(otherRow));
-    if (order != 0 || one.floatCount(row) == 0) {
-      return order;
-    }
-    double truth = one.floatOf(row, 0);
-    double value = other.floatOf(otherRow, 0);
-    return Difference.near(truth, value, tolerances * one.output.tolerance())
-        ? 0
-        : Double.compare(truth, value);
+  /** Mostly that is all of them, and they have been sorted before. */
+  private SortedRows survivors() {
+    int[] rows =
+        IntStream.range(0, actual.size()).filter(row -> writes.batch(row).survived()).toArray();
+    return rows.length == actual.size() ? actual.all() : actual.sorted(rows);
   }
 
   private void pair(int[] wanted, int[] found, IntFunction<Expected> terms) {

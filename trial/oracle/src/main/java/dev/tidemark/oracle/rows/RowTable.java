@@ -70,7 +70,10 @@ public final class RowTable {
 
   private final List<String> leftOut = new ArrayList<>();
   private final IntComparator order = this::compare;
-  private int @Nullable [] standing;
+  
+  // Each is sorted when it is first asked for.
+  private @Nullable SortedRows standing;
+  private @Nullable SortedRows all;
 
   public RowTable(Spec spec, String name, RowTexts texts) {
     this(
@@ -117,7 +120,7 @@ public final class RowTable {
         .int2LongEntrySet()
         .forEach(
             row -> identities.set(row.getIntKey(), identity(row.getIntKey()) - row.getLongValue()));
-    standing = null;
+    forgetOrder();
   }
 
   /** Adds a flat row. Of two with one key, the one with the higher sequence stands. */
@@ -154,7 +157,7 @@ public final class RowTable {
     texts.end();
     identities.add(identity);
     origins.add(origin);
-    standing = null;
+    forgetOrder();
     if (!keyFields.isEmpty()) {
       keys.add(key);
       sequences.add(sequence);
@@ -252,21 +255,33 @@ public final class RowTable {
 
   private void chooseFloats(RowTable other) {
     if (floats.choose(other.floats, identities)) {
-      standing = null;
+      forgetOrder();
     }
   }
 
+  private void forgetOrder() {
+    standing = null;
+    all = null;
+  }
+
   /** The rows that a reader is left with, sorted by identity and then by their floats. */
-  int[] standing() {
+  SortedRows standing() {
     if (standing == null) {
-      standing =
-          sorted(keyFields.isEmpty() ? IntStream.range(0, size()).toArray() : lastOfEachKey());
+      standing = keyFields.isEmpty() ? all() : sorted(lastOfEachKey());
     }
     return standing;
   }
 
+  /** The same with those that an upsert has replaced. */
+  SortedRows all() {
+    if (all == null) {
+      all = sorted(IntStream.range(0, size()).toArray());
+    }
+    return all;
+  }
+
   /** Sorts by the identities' upper bits first, which needs no look-up, and settles nearly all. */
-  int[] sorted(int[] rows) {
+  SortedRows sorted(int[] rows) {
     long rowMask = 2L * Integer.highestOneBit(size() + 1) - 1;
     long[] packed = new long[rows.length];
     Arrays.setAll(packed, index -> identity(rows[index]) & ~rowMask | rows[index]);
@@ -278,7 +293,7 @@ public final class RowTable {
         from = to;
       }
     }
-    return rows;
+    return new SortedRows(this, rows);
   }
 
   /** The rows that a reader is left with, in no order. */
@@ -289,9 +304,8 @@ public final class RowTable {
   /** The standing rows that equal one of another table's, but for their floats. */
   public IntStream standingLike(RowTable other) {
     alignWith(other);
-    int[] rows = standing();
-    return IntStream.of(other.standing())
-        .mapToLong(other::identity)
+    int[] rows = standing().rows;
+    return Arrays.stream(other.standing().identities)
         .distinct()
         .mapToObj(identity -> withIdentity(rows, identity))
         .flatMapToInt(alike -> alike);
@@ -352,6 +366,10 @@ public final class RowTable {
 
   long identity(int row) {
     return identities.getLong(row);
+  }
+
+  boolean hasFloats() {
+    return floats.any();
   }
 
   /** Rows of one identity have equally many. */

@@ -1,5 +1,6 @@
 package dev.tidemark.oracle.sequential;
 
+import java.util.function.LongPredicate;
 import dev.tidemark.oracle.RouteListener;
 import dev.tidemark.oracle.checks.EventSet;
 import dev.tidemark.oracle.checks.Intake;
@@ -251,7 +252,7 @@ final class Arrivals implements SurvivorListener {
     return rows.get(place, ID);
   }
 
-  private int keyAt(int place) {
+  int keyAt(int place) {
     return (int) rows.get(place, SUBTASK_AND_KEY);
   }
 
@@ -271,7 +272,7 @@ final class Arrivals implements SurvivorListener {
             (size, sought) -> size <= sought ? -1 : 1);
   }
 
-  boolean isLate(int place) {
+  private boolean isLate(int place) {
     workload.load(idAt(place), event);
     return event.time <= watermarkAt(place);
   }
@@ -293,11 +294,13 @@ final class Arrivals implements SurvivorListener {
     return rows.size();
   }
 
-  /** The places of each key's arrivals. */
-  Map<Long, IntList> byKey() {
+  /** The places of the arrivals of each of some keys. */
+  Map<Long, IntList> byKey(LongPredicate wanted) {
     Long2ObjectMap<IntList> places = new Long2ObjectOpenHashMap<>();
     for (int place = 0; place < rows.size(); place++) {
-      places.computeIfAbsent(keyAt(place), first -> new IntArrayList()).add(place);
+      if (wanted.test(keyAt(place))) {
+        places.computeIfAbsent(keyAt(place), first -> new IntArrayList()).add(place);
+      }
     }
     return new TreeMap<>(places);
   }

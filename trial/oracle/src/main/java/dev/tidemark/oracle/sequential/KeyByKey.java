@@ -59,7 +59,7 @@ final class KeyByKey {
     Map<Long, Key> byNumber = new HashMap<>();
     predictor
         .arrivals
-        .byKey()
+        .byKey(any -> true)
         .forEach(
             (number, places) -> {
               Key key = new Key(predictor.keyText(number), places);

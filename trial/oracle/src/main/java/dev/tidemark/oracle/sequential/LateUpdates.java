@@ -1,5 +1,9 @@
 package dev.tidemark.oracle.sequential;
 
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import dev.tidemark.oracle.ledger.WriteLog;
 import dev.tidemark.oracle.ledger.WriteOrder;
 import dev.tidemark.oracle.rows.Difference;
@@ -11,7 +15,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -62,14 +65,21 @@ final class LateUpdates {
   }
 
   Optional<Breach> firstBreach() {
-    int[] firstRows = firstRowsByArrival();
+    if (!given.hasRowsOfLateEvents(output)) {
+      return Optional.empty();
+    }
     pair(predictor.committed.writesOf(output));
-    for (IntList places : arrivals.byKey().values()) {
+    LongSet suspects = keysWithALateRowAhead();
+    if (suspects.isEmpty()) {
+      return Optional.empty();
+    }
+    int[] firstRows = firstRowsByArrival();
+    for (IntList places : arrivals.byKey(suspects::contains).values()) {
       IntList earlier = new IntArrayList();
       long latest = Long.MIN_VALUE;
       for (int place : places.toIntArray()) {
         for (int row = firstRows[place]; row < firstRows[place + 1]; row++) {
-          if (lastWrites[row] < latest && !callOf(row).timer() && arrivals.isLate(place)) {
+          if (lastWrites[row] < latest && given.isOfALateEvent(output, row)) {
             IntList own =
                 IntArrayList.toList(IntStream.range(firstRows[place], firstRows[place + 1]));
             for (int older : overtakenBy(row, earlier, own)) {
@@ -84,6 +94,22 @@ final class LateUpdates {
       }
     }
     return Optional.empty();
+  }
+
+  /** Those with a late event's row that was written before some earlier row of theirs. */
+  private LongSet keysWithALateRowAhead() {
+    LongSet keys = new LongOpenHashSet();
+    Long2LongOpenHashMap latest = new Long2LongOpenHashMap();
+    latest.defaultReturnValue(Long.MIN_VALUE);
+    for (int row = 0; row < rows.size() && callOf(row).arrival() < arrivals.size(); row++) {
+      long key = arrivals.keyAt(callOf(row).arrival());
+      long before = latest.get(key);
+      if (lastWrites[row] < before && given.isOfALateEvent(output, row)) {
+        keys.add(key);
+      }
+      latest.put(key, Math.max(before, firstWrites[row]));
+    }
+    return keys;
   }
 
   private int[] firstRowsByArrival() {
@@ -105,16 +131,21 @@ final class LateUpdates {
     firstWrites = new long[rows.size()];
     lastWrites = new long[rows.size()];
     written = new int[rows.size()];
-
     if (difference.isEmpty()) {
+      long[] sequences = new long[log.size()];
+      Arrays.setAll(sequences, log::sequence);
       difference.forEachPair(
-          (expected, actual) -> {
-            LongSummaryStatistics writes =
-                IntStream.of(actual).mapToLong(log::sequence).summaryStatistics();
-            for (int row : expected) {
-              firstWrites[row] = writes.getMin();
-              lastWrites[row] = writes.getMax();
-              written[row] = actual[0];
+          (expected, actual, from, to) -> {
+            long first = Long.MAX_VALUE;
+            long last = Long.MIN_VALUE;
+            for (int at = from; at < to; at++) {
+              first = Math.min(first, sequences[actual[at]]);
+              last = Math.max(last, sequences[actual[at]]);
+            }
+            for (int at = from; at < to; at++) {
+              firstWrites[expected[at]] = first;
+              lastWrites[expected[at]] = last;
+              written[expected[at]] = actual[from];
             }
           });
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.oracle.sequential;
 
+import java.util.BitSet;
 import dev.tidemark.oracle.ledger.Expected;
 import dev.tidemark.oracle.ledger.ExpectedLog;
 import dev.tidemark.oracle.ledger.Ledger;
@@ -49,6 +50,7 @@ final class ModelRows {
   private final Arrivals arrivals;
   final List<RowTable> tables;
   private final List<IntArrayList> calls;
+  private final List<BitSet> ofLateEvents;
   private final List<ExpectedLog> terms;
   private final LongArrayList keys = new LongArrayList();
   private final Expected cursor = new Expected();
@@ -66,6 +68,7 @@ final class ModelRows {
     tables = predictor.newTables();
     terms = Stream.generate(() -> new ExpectedLog(arrivals.spill)).limit(tables.size()).toList();
     calls = Stream.generate(IntArrayList::new).limit(tables.size()).toList();
+    ofLateEvents = Stream.generate(BitSet::new).limit(tables.size()).toList();
     model = predictor.start(this::gave);
     Predicate<Race> note = race -> races.add(race) && reversed.contains(race);
     for (; arrival < arrivals.size(); arrival++) {
@@ -84,6 +87,15 @@ final class ModelRows {
   Call callOf(int output, int row) {
     int packed = calls.get(output).getInt(row);
     return new Call(packed < 0 ? ~packed : packed, packed < 0);
+  }
+
+  boolean hasRowsOfLateEvents(int output) {
+    return !ofLateEvents.get(output).isEmpty();
+  }
+
+  /** Whether a late event has given it, and no timer. */
+  boolean isOfALateEvent(int output, int row) {
+    return ofLateEvents.get(output).get(row);
   }
 
   /** Raises a value of the key in hand to at least so much, and returns it. */
@@ -111,6 +123,9 @@ final class ModelRows {
       ofTimer(model.time());
     } else if (arrival < arrivals.size()) {
       ofEvent();
+      if (model.time() <= arrivals.watermarkAt(arrival)) {
+        ofLateEvents.get(output).set(tables.get(output).size());
+      }
     } else {
       cursor.of(Long.MAX_VALUE, Expected.NEVER_DUE, 0);
     }
