@@ -1,5 +1,6 @@
 package dev.tidemark.oracle.sequential;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.tidemark.oracle.claims.JobMonitor;
 import dev.tidemark.oracle.claims.LostHistory;
 import dev.tidemark.oracle.rows.Difference;
@@ -34,6 +35,7 @@ final class UndonePredictions {
   private final Contract contract;
   private final JobMonitor monitor;
   private final List<Function<LostHistory, @Nullable Arrivals>> byRestart = new ArrayList<>();
+  private final IntArrayList shared = new IntArrayList();
 
   UndonePredictions(Contract contract, JobMonitor monitor) {
     this.contract = contract;
@@ -42,6 +44,7 @@ final class UndonePredictions {
 
   void rolledBack(Arrivals surviving) {
     byRestart.add(surviving.undone());
+    shared.add(surviving.size());
   }
 
   /**
@@ -73,7 +76,8 @@ final class UndonePredictions {
           }
           LostPrediction own = new LostPrediction(contract, predictor.of(arrivals), output);
           IntSet notGiven = new IntOpenHashSet(rows);
-          boolean shown = own.takeGiven(notGiven);
+          own.takeGivenByTheirKeys(notGiven, difference.expected, shared.getInt(restart));
+          boolean shown = notGiven.isEmpty() || own.takeGiven(notGiven);
           IntSet excused = !shown ? notGiven : givesAll ? IntSet.of() : own.withAKeyOfIts(notGiven);
           notGiven.forEach(
               row -> (excused.contains(row) ? result.undecided : result.wrong).add(row));
