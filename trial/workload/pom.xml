@@ -13,6 +13,8 @@
 
   <properties>
     <forkCount>0.125C</forkCount>
+    <!-- As in a runner, which copies the collections of a model. -->
+    <argLine>${patient.compiler} --add-opens=java.base/java.util=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED</argLine>
   </properties>
 
   <dependencies>

@@ -133,7 +133,8 @@ final class ModelRule extends Rule {
   private String keyText(long[] fields) {
     StringJoiner text = new StringJoiner(", ");
     for (int place : Objects.requireNonNull(code.key())) {
-      text.add(String.valueOf(values.box(fields[place], code.incoming().slots().get(place).type())));
+      text.add(
+          String.valueOf(values.box(fields[place], code.incoming().slots().get(place).type())));
     }
     return text.toString();
   }

@@ -70,7 +70,7 @@ public final class RowTable {
 
   private final List<String> leftOut = new ArrayList<>();
   private final IntComparator order = this::compare;
-  
+
   // Each is sorted when it is first asked for.
   private @Nullable SortedRows standing;
   private @Nullable SortedRows all;
@@ -418,6 +418,21 @@ public final class RowTable {
   public boolean rolledBack(int row) {
     Batch origin = origin(row);
     return origin != null && origin.stretch().fate() == Stretch.Fate.ROLLED_BACK;
+  }
+
+  /** The rolled-back rows, but for those that another history is known to have written too. */
+  public IntStream onlyRolledBack() {
+    int[] lost = IntStream.range(0, size()).filter(this::rolledBack).toArray();
+    if (lost.length == 0 || hasFloats()) {
+      return IntStream.of(lost);
+    }
+    LongOpenHashSet own = LongOpenHashSet.toSet(IntStream.of(lost).mapToLong(this::identity));
+    for (int row = 0; row < size(); row++) {
+      if (!rolledBack(row)) {
+        own.remove(identity(row));
+      }
+    }
+    return IntStream.of(lost).filter(row -> own.contains(identity(row)));
   }
 
   /** A row's fields in words, for evidence. */

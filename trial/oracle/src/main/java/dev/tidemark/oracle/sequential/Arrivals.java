@@ -1,6 +1,5 @@
 package dev.tidemark.oracle.sequential;
 
-import java.util.function.LongPredicate;
 import dev.tidemark.oracle.RouteListener;
 import dev.tidemark.oracle.checks.EventSet;
 import dev.tidemark.oracle.checks.Intake;
@@ -32,7 +31,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -140,29 +139,43 @@ final class Arrivals implements SurvivorListener {
     restores.put(rows.size(), new Restore(passedMillis, highestMillis));
   }
 
-  /**
-   * Notes where a restart goes back to, before it is {@link #restored}. Gives the whole history
-   * that it undid, or null if some arrival there was no event.
-   */
-  Function<LostHistory, @Nullable Arrivals> undone() {
-    int survivors = size();
-    NavigableMap<Integer, Restore> restoresThen = new TreeMap<>(restores);
-    return lost -> {
-      Arrivals whole = first(survivors, restoresThen);
-      lost.forEachArrival(
-          new SurvivorListener() {
-            @Override
-            public void reachedWindow(TaskView task, long[] lineages, int from, int to, long met) {
-              for (int next = from; next < to; next++) {
-                whole.addIfAdmitted(inputs.eventOf(lineages[next]), met);
-              }
+  /** Where a restart went back to. */
+  final class Undone {
+    /** How many arrivals the history that it undid shares with this one. */
+    final int survivors = size();
+
+    private final NavigableMap<Integer, Restore> restoresThen = new TreeMap<>(restores);
+
+    /** The whole history that it undid, or null if some arrival there was no event. */
+    @Nullable Arrivals whole(LostHistory lost) {
+      return first(survivors, restoresThen).followedBy(lost);
+    }
+
+    /** The same without the arrivals that survived. */
+    @Nullable Arrivals tail(LostHistory lost) {
+      return first(0, restoresThen).followedBy(lost);
+    }
+  }
+
+  /** Call it before it is {@link #restored}. */
+  Undone undone() {
+    return new Undone();
+  }
+
+  private @Nullable Arrivals followedBy(LostHistory lost) {
+    int before = size();
+    lost.forEachArrival(
+        new SurvivorListener() {
+          @Override
+          public void reachedWindow(TaskView task, long[] lineages, int from, int to, long met) {
+            for (int next = from; next < to; next++) {
+              addIfAdmitted(inputs.eventOf(lineages[next]), met);
             }
-          });
-      return IntStream.range(survivors, whole.size())
-              .anyMatch(place -> whole.idAt(place) == Inputs.NO_EVENT)
-          ? null
-          : whole;
-    };
+          }
+        });
+    return IntStream.range(before, size()).anyMatch(place -> idAt(place) == Inputs.NO_EVENT)
+        ? null
+        : this;
   }
 
   private Arrivals first(int count, NavigableMap<Integer, Restore> theirRestores) {

@@ -1,9 +1,5 @@
 package dev.tidemark.oracle.sequential;
 
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import dev.tidemark.oracle.ledger.WriteLog;
 import dev.tidemark.oracle.ledger.WriteOrder;
 import dev.tidemark.oracle.rows.Difference;
@@ -13,6 +9,10 @@ import dev.tidemark.workload.code.UserModel;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,5 @@
 package dev.tidemark.oracle.sequential;
 
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import dev.tidemark.oracle.rows.Difference;
 import dev.tidemark.oracle.rows.RowTable;
 import dev.tidemark.spec.contract.Contract;
@@ -46,54 +43,6 @@ final class LostPrediction {
       // A model may rightly assume, as it ends, that it has had every event.
       rows.retainAll(Difference.strangeTo(usual, committed, rows));
       return false;
-    }
-  }
-
-  /**
-   * Takes from some rows those that the keys which they name give alone. It takes none unless those
-   * keys' earlier rows are the ones that they gave among all others.
-   *
-   * @param whole the surviving history's rows
-   * @param shared how many arrivals the two histories share
-   */
-  void takeGivenByTheirKeys(IntSet rows, RowTable whole, int shared) {
-    Set<String> texts = new HashSet<>();
-    rows.forEach(
-        row -> committed.fields(row).values().forEach(text -> texts.add(text.replace("\"", ""))));
-    Arrivals arrivals = predictor.arrivals;
-    Int2IntOpenHashMap named = new Int2IntOpenHashMap();
-    int[] places =
-        IntStream.range(0, arrivals.size())
-            .filter(
-                place ->
-                    named.computeIfAbsent(
-                            arrivals.keyAt(place),
-                            (int key) -> texts.contains(predictor.keyText(key)) ? 1 : 0)
-                        == 1)
-            .toArray();
-    RowTable before = committed.another();
-    RowTable after = committed.another();
-    int[] at = {0};
-    UserModel.Run model =
-        predictor.start(
-            (row, to) -> {
-              if (to == output) {
-                (at[0] < shared ? before : after).add(row, 0, null);
-              }
-            });
-    try {
-      for (int place : places) {
-        at[0] = place;
-        arrivals.play(model, place, arrivals.watermarkAt(place), race -> false);
-        predictor.step();
-      }
-      at[0] = arrivals.size();
-      arrivals.end(model, race -> false);
-    } catch (UserModel.Broken needsOtherKeys) {
-      return;
-    }
-    if (whole.has(before, IntStream.range(0, before.size())).count() == before.size()) {
-      rows.retainAll(Difference.strangeTo(after, committed, rows));
     }
   }
 

@@ -175,6 +175,7 @@ public final class ModelJudge implements Judge {
         new Predictor(outputs, scenario, arrivals, committed, onStep, timers.stoppedAfter());
     try {
       leaveOutWhatItNeverGives(predictor);
+      predictor.playOnTheWay(undone.branches(predictor));
       RaceSearch search = new RaceSearch(predictor, spec.contract());
       boolean settled = search.settle();
       if (predictor.usedWatermarks()) {

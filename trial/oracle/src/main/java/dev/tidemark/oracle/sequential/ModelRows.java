@@ -1,6 +1,5 @@
 package dev.tidemark.oracle.sequential;
 
-import java.util.BitSet;
 import dev.tidemark.oracle.ledger.Expected;
 import dev.tidemark.oracle.ledger.ExpectedLog;
 import dev.tidemark.oracle.ledger.Ledger;
@@ -11,6 +10,7 @@ import dev.tidemark.workload.code.UserModel;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +18,7 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of the model on the surviving history, which notes when each row is due and which rows
@@ -60,7 +61,8 @@ final class ModelRows {
   /**
    * @param withTerms false for the many runs of a search, as pages are never given back
    */
-  ModelRows(Predictor predictor, Set<Race> reversed, boolean withTerms) {
+  ModelRows(
+      Predictor predictor, Set<Race> reversed, boolean withTerms, @Nullable LostBranches branches) {
     this.reversed = reversed;
     this.withTerms = withTerms;
     this.predictor = predictor;
@@ -71,13 +73,21 @@ final class ModelRows {
     ofLateEvents = Stream.generate(BitSet::new).limit(tables.size()).toList();
     model = predictor.start(this::gave);
     Predicate<Race> note = race -> races.add(race) && reversed.contains(race);
-    for (; arrival < arrivals.size(); arrival++) {
+    while (branches != null && branches.nextPlace() <= arrivals.size()) {
+      playUpTo(branches.nextPlace(), note);
+      branches.playFrom(model, tables);
+    }
+    playUpTo(arrivals.size(), note);
+    arrivals.end(model, note);
+  }
+
+  private void playUpTo(int end, Predicate<Race> note) {
+    for (; arrival < end; arrival++) {
       arrivals.readAhead(model, arrival);
       arrivals.play(model, arrival, arrivals.watermarkAt(arrival), note);
       takeArrival();
       predictor.step();
     }
-    arrivals.end(model, note);
   }
 
   boolean usedWatermarks() {
@@ -177,7 +187,7 @@ final class ModelRows {
   /** Each race may rightly go the other way, and add a delete. */
   void postTo(Ledger ledger) {
     if (!withTerms) {
-      new ModelRows(predictor, reversed, true).postTo(ledger);
+      new ModelRows(predictor, reversed, true, null).postTo(ledger);
       return;
     }
     int spare =

@@ -31,6 +31,7 @@ final class Predictor {
   private final Scenario scenario;
   private final Runnable onStep;
   private final long timersStopAfter;
+  private @Nullable LostBranches branches;
   private boolean usedWatermarks;
   private int predictions;
 
@@ -50,9 +51,20 @@ final class Predictor {
     this.onStep = onStep;
   }
 
+  /** The first prediction plays these on its way. */
+  void playOnTheWay(LostBranches lost) {
+    branches = lost;
+  }
+
+  /** As {@link LostBranches#given}. */
+  IntSet givenByBranches(int output) {
+    return branches == null ? IntSet.of() : branches.given(output);
+  }
+
   Prediction predict(Set<Race> reversed) {
-    predictions++;
-    ModelRows rows = arrivals.survived() ? new ModelRows(this, reversed, predictions == 1) : null;
+    boolean first = ++predictions == 1;
+    ModelRows rows =
+        arrivals.survived() ? new ModelRows(this, reversed, first, first ? branches : null) : null;
     List<RowTable> expected = rows == null ? newTables() : rows.tables;
     List<Race> races =
         rows == null
@@ -156,6 +168,14 @@ final class Predictor {
         && arrivals.anyLate()
         && difference.onlyRolledBackRowsAreWrong()
         && !difference.zombieRestoredAnOlderRow();
+  }
+
+  int outputs() {
+    return outputs.size();
+  }
+
+  boolean keepsRolledBackRows(int output) {
+    return outputs.get(output).guarantee() != Contract.Guarantee.EXACTLY_ONCE;
   }
 
   boolean upserts(int output) {

@@ -1,8 +1,6 @@
 package dev.tidemark.oracle.sequential;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.tidemark.oracle.claims.JobMonitor;
-import dev.tidemark.oracle.claims.LostHistory;
 import dev.tidemark.oracle.rows.Difference;
 import dev.tidemark.oracle.rows.RowTable;
 import dev.tidemark.spec.contract.Contract;
@@ -14,10 +12,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Holds the rows that each restart has left in an output to their own history. */
 final class UndonePredictions {
@@ -34,8 +30,7 @@ final class UndonePredictions {
 
   private final Contract contract;
   private final JobMonitor monitor;
-  private final List<Function<LostHistory, @Nullable Arrivals>> byRestart = new ArrayList<>();
-  private final IntArrayList shared = new IntArrayList();
+  private final List<Arrivals.Undone> byRestart = new ArrayList<>();
 
   UndonePredictions(Contract contract, JobMonitor monitor) {
     this.contract = contract;
@@ -44,7 +39,10 @@ final class UndonePredictions {
 
   void rolledBack(Arrivals surviving) {
     byRestart.add(surviving.undone());
-    shared.add(surviving.size());
+  }
+
+  LostBranches branches(Predictor predictor) {
+    return new LostBranches(predictor, monitor, byRestart);
   }
 
   /**
@@ -53,13 +51,15 @@ final class UndonePredictions {
    */
   Result judge(Predictor predictor, int output, Difference difference) {
     RowTable committed = predictor.committed.of(output);
+    IntSet given = predictor.givenByBranches(output);
     IntSet strange = strangeOf(difference, committed, committed::rolledBack);
     IntSet last = IntOpenHashSet.toSet(difference.surplus());
     boolean givesAll =
         strange.isEmpty()
             || strangeOf(difference, committed, row -> !committed.rolledBack(row)).isEmpty();
     Map<Integer, IntSet> open = new TreeMap<>();
-    IntStream.concat(givesAll ? strange.intStream() : IntStream.empty(), last.intStream())
+    IntStream.concat(
+            strange.intStream().filter(row -> givesAll && !given.contains(row)), last.intStream())
         .forEach(
             row ->
                 open.computeIfAbsent(committed.undoneBy(row), first -> new IntOpenHashSet())
@@ -69,14 +69,14 @@ final class UndonePredictions {
     open.forEach(
         (restart, rows) -> {
           Arrivals arrivals =
-              restart < 0 ? null : byRestart.get(restart).apply(monitor.lostAt(restart));
+              restart < 0 ? null : byRestart.get(restart).whole(monitor.lostAt(restart));
           if (arrivals == null) {
             result.undecided.addAll(rows);
             return;
           }
           LostPrediction own = new LostPrediction(contract, predictor.of(arrivals), output);
           IntSet notGiven = new IntOpenHashSet(rows);
-          own.takeGivenByTheirKeys(notGiven, difference.expected, shared.getInt(restart));
+          notGiven.removeAll(given);
           boolean shown = notGiven.isEmpty() || own.takeGiven(notGiven);
           IntSet excused = !shown ? notGiven : givesAll ? IntSet.of() : own.withAKeyOfIts(notGiven);
           notGiven.forEach(

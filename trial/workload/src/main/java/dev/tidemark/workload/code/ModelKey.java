@@ -18,4 +18,11 @@ final class ModelKey extends TimedKey {
     this.id = id;
     this.number = number;
   }
+
+  ModelKey copy() {
+    ModelKey copy = new ModelKey(id, number);
+    copy.text = text;
+    copy.copyTimersOf(this);
+    return copy;
+  }
 }

@@ -1,7 +1,6 @@
 package dev.tidemark.workload.code;
 
 import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +11,15 @@ class TimedKey {
   private boolean hasTimer;
   private long first;
   private long firstSetAt;
-  private @Nullable Long2LongSortedMap later;
+  private @Nullable Long2LongRBTreeMap later;
+
+  /** Takes over another's timers, which stay the other's too. */
+  final void copyTimersOf(TimedKey other) {
+    hasTimer = other.hasTimer;
+    first = other.first;
+    firstSetAt = other.firstSetAt;
+    later = other.later == null ? null : other.later.clone();
+  }
 
   final boolean hasTimer() {
     return hasTimer;

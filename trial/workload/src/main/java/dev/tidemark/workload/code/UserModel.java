@@ -83,7 +83,7 @@ public final class UserModel {
    * @param timersStopAfter a timer that is later than this sets no other
    */
   public Run start(long timersStopAfter, ObjIntConsumer<Map<String, Object>> rows) {
-    return new Run(timersStopAfter, rows);
+    return new Run(instances.get(), ofFirstRun == null, timersStopAfter, rows);
   }
 
   /** Of the first pass that reached the end of the input. */
@@ -98,12 +98,13 @@ public final class UserModel {
 
   /** One pass over the arrivals. */
   public final class Run implements SequentialModel.Context {
-    private final SequentialModel instance = instances.get();
+    private final SequentialModel instance;
     private final SpecCalls calls = SpecCalls.ofThisThread();
 
+    private final SequentialModel model;
+
     /** Later passes try orders that the job may not have had. */
-    private final SequentialModel model =
-        calls.around(ofFirstRun == null ? watched.apply(instance) : instance);
+    private final boolean isFirst;
 
     private final ObjIntConsumer<Map<String, Object>> rows;
 
@@ -123,9 +124,30 @@ public final class UserModel {
 
     private final List<Runnable> pending = new ArrayList<>();
 
-    private Run(long timersStopAfter, ObjIntConsumer<Map<String, Object>> rows) {
+    private Run(
+        SequentialModel instance,
+        boolean isFirst,
+        long timersStopAfter,
+        ObjIntConsumer<Map<String, Object>> rows) {
+      this.instance = instance;
+      this.isFirst = isFirst;
       this.timersStopAfter = timersStopAfter;
       this.rows = rows;
+      model = calls.around(isFirst ? watched.apply(instance) : instance);
+    }
+
+    /**
+     * Another pass that goes on from here, with a copy of the model and of its timers. Null if the
+     * model holds what cannot be copied.
+     */
+    public @Nullable Run branch(ObjIntConsumer<Map<String, Object>> itsRows) {
+      if (!(calls.<@Nullable Object>get(() -> StateCopy.of(instance))
+          instanceof SequentialModel copy)) {
+        return null;
+      }
+      Run branch = new Run(copy, false, timersStopAfter, itsRows);
+      keys.values().forEach(each -> branch.keys.put(each.id, each.copy()));
+      return branch;
     }
 
     /** Touches what is kept of some keys, so that their cache misses overlap. */
@@ -161,13 +183,18 @@ public final class UserModel {
       fireTimers(key, reached, (owner, timer, setAt) -> false);
     }
 
-    public void end(Reversal reversal) {
+    /** Fires what a watermark makes due, key by key. */
+    public void fireTimersOfAllKeys(long reached, Reversal reversal) {
       keys.values().stream()
-          .filter(ModelKey::hasTimer)
+          .filter(each -> each.hasTimer() && each.firstTimer() <= reached)
           .sorted(Comparator.comparingLong(each -> each.id))
-          .forEach(each -> fireTimers(each, Long.MAX_VALUE, reversal));
+          .forEach(each -> fireTimers(each, reached, reversal));
+    }
+
+    public void end(Reversal reversal) {
+      fireTimersOfAllKeys(Long.MAX_VALUE, reversal);
       call(() -> model.onEnd(this));
-      ofFirstRun = ofFirstRun == null ? lengths : ofFirstRun;
+      ofFirstRun = isFirst && ofFirstRun == null ? lengths : ofFirstRun;
     }
 
     /** Rows are passed on afterwards, so that only the model's own exceptions are blamed on it. */
