@@ -1,9 +1,11 @@
 package dev.tidemark.query;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.tidemark.query.run.Effort;
 import dev.tidemark.query.run.Shelf;
 import dev.tidemark.query.sql.Dialect;
 import dev.tidemark.query.sql.Program;
@@ -20,9 +22,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a query does to save time and memory changes none of its rows. */
@@ -40,6 +46,25 @@ class LargeTablesTest {
             outputs: {out: {}}
           """,
           Path.of("."), List.of());
+
+  /** The doubles are whole, so that their sum is the same in any order. */
+  private static final String[] TOTALS = {
+    "COUNT(*)",
+    "COUNT(n) FILTER (WHERE d > 0)",
+    "SUM(n)",
+    "SUM(d) FILTER (WHERE n < 5)",
+    "SUM(n * 1e0)",
+    "AVG(n)",
+    "AVG(d)",
+    "AVG(n * 1e0)",
+    "MIN(n)",
+    "MAX(s)",
+    "COUNT(DISTINCT n)",
+    "COUNT(DISTINCT k, n) FILTER (WHERE d < 0)",
+    "SUM(DISTINCT n)",
+    "LISTAGG(s, '-')",
+    "MAX(window_end)"
+  };
 
   private static final class InMemory implements Scratch {
     private final Map<Long, ByteBuffer> blocks = new HashMap<>();
@@ -102,6 +127,62 @@ class LargeTablesTest {
 
     assertThat(plain).hasSizeGreaterThan(100);
     assertThat(cramped.equals(plain)).isTrue();
+  }
+
+  /** A filter that reads both a window and its event has each row go to each of its windows. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void slicesChangeNoRow(int seed) throws SQLException {
+    Random dice = new Random(seed * 7919L);
+    boolean hop = dice.nextBoolean();
+    int step = 1 + dice.nextInt(hop ? 6 : 30);
+    int size = hop ? 1 + dice.nextInt(20) : step * (1 + dice.nextInt(6));
+    String sql =
+        "SELECT %s, %s FROM TABLE(%s(TABLE a, DESCRIPTOR(ts), INTERVAL '%d' SECOND, INTERVAL '%d' SECOND(3), INTERVAL '%d' SECOND)) WHERE %s {} GROUP BY %1$s"
+            .formatted(
+                any(dice, "window_end", "window_start", "window_start, window_end, window_time")
+                    + any(dice, "", ", k", ", n, s", ", window_end > until"),
+                Stream.generate(() -> any(dice, TOTALS)).limit(3).collect(joining(", ")),
+                hop ? "HOP" : "CUMULATE",
+                step,
+                size,
+                dice.nextInt(50) - 25,
+                any(dice, "TRUE", "n > 3", "MOD(MINUTE(window_end), 2) = 0"));
+    var plain = rows(sql.replace("{}", "AND ts < window_end"), new Shelf(null, () -> {}));
+
+    assertThat(plain).as(sql).isNotEmpty();
+    for (int room : List.of(3, 100, 100_000)) {
+      var sliced = rows(sql.replace("{}", ""), new Shelf(new InMemory(), () -> {}, 0, room));
+      assertThat(sliced.equals(plain)).as(sql).isTrue();
+    }
+  }
+
+  private static IntStream seeds() {
+    return IntStream.range(0, 60);
+  }
+
+  private static String any(Random dice, String... choices) {
+    return choices[dice.nextInt(choices.length)];
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"HOP", "CUMULATE"})
+  void theWorkOfWindowsThatOverlapGrowsWithTheRowsAndTheResults(String function)
+      throws SQLException {
+    String sql =
+        "SELECT window_end, COUNT(DISTINCT k), SUM(n), MAX(d) FROM TABLE(%s(TABLE a, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '1' HOUR)) GROUP BY window_start, window_end";
+    Shelf shelf = new Shelf(null, () -> {}).spending(new Effort(30_000, () -> {}));
+
+    assertThat(rows(sql.formatted(function), shelf)).hasSizeGreaterThan(300);
+  }
+
+  @Test
+  void aSumOfIntegersMayPassTheLargestOnItsWay() throws SQLException {
+    String sql =
+        "SELECT AVG(x), SUM(y) FROM (VALUES (9223372036854775807, 9223372036854775807), (9223372036854775805, 5), (9223372036854775803, -7)) AS t(x, y)";
+
+    assertThat(rows(sql, new Shelf(null, () -> {})))
+        .containsExactly(List.of(Long.MAX_VALUE - 2, Long.MAX_VALUE - 2));
   }
 
   @Test

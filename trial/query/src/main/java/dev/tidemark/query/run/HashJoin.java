@@ -1,7 +1,5 @@
 package dev.tidemark.query.run;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +36,7 @@ final class HashJoin implements Rows {
     private final Shelf shelf;
     private final int depth;
     private final RowSink out;
-    private final Map<@Nullable Object, Partners> byKey = new LinkedHashMap<>();
+    private final KeyMap<Partners> byKey = new KeyMap<>(rightKey);
     private @Nullable Buckets spilled;
     private int held;
 
@@ -54,9 +52,11 @@ final class HashJoin implements Rows {
         Partners none = new Partners();
         lefts.forEach(
             shelf,
-            row ->
-                shelf.effort.spend(pairs.of(row, byKey.getOrDefault(leftKey.of(row), none), out)));
-        byKey.values().forEach(partners -> pairs.ofUnpaired(partners, out));
+            row -> {
+              Partners partners = byKey.get(row, leftKey);
+              shelf.effort.spend(pairs.of(row, partners == null ? none : partners, out));
+            });
+        byKey.drain((first, partners) -> pairs.ofUnpaired(partners, out));
         return;
       }
       Buckets own = new Buckets(shelf, leftKey, depth);
@@ -77,11 +77,15 @@ final class HashJoin implements Rows {
         spilled.accept(row);
         return;
       }
-      byKey.computeIfAbsent(rightKey.of(row), first -> new Partners()).rows.add(row);
+      Partners own = byKey.get(row, rightKey);
+      if (own == null) {
+        own = new Partners();
+        byKey.putMissed(row, own);
+      }
+      own.rows.add(row);
       if (++held > shelf.mostRows && byKey.size() > 1 && depth < Buckets.MOST_DEPTH) {
         Buckets buckets = new Buckets(shelf, rightKey, depth);
-        byKey.values().forEach(partners -> partners.rows.forEach(buckets::accept));
-        byKey.clear();
+        byKey.drain((first, partners) -> partners.rows.forEach(buckets::accept));
         spilled = buckets;
       }
     }

@@ -2,6 +2,7 @@ package dev.tidemark.query.run;
 
 import com.google.common.collect.Streams;
 import dev.tidemark.workload.draw.Dice;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
@@ -53,9 +54,46 @@ final class Key {
     return hash;
   }
 
+  /** Quicker than {@link #hashOf}, and it tells values of all types apart. */
+  int hashInThisJvm(@Nullable Object[] row) {
+    long hash = 0;
+    for (int column : columns) {
+      Object value = row[column];
+      long own =
+          value instanceof Long number
+              ? number
+              : value instanceof String text ? text.hashCode() : Objects.hashCode(plain(value));
+      hash = HashCommon.mix(hash + own);
+    }
+    return (int) hash;
+  }
+
+  /** Whether a row has the key that another has in as many other columns. */
+  boolean matches(@Nullable Object[] row, Key theirs, @Nullable Object[] other) {
+    for (int i = 0; i < columns.length; i++) {
+      if (!areAlike(row[columns[i]], other[theirs.columns[i]])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean areAlike(@Nullable Object one, @Nullable Object other) {
+    if (one instanceof Long number) {
+      return number.equals(other);
+    } else if (one instanceof String text) {
+      return text.equals(other);
+    }
+    return Objects.equals(plain(one), plain(other));
+  }
+
   private static long mixed(long hash, @Nullable Object value) {
-    return Dice.mix(
-        hash + (value instanceof Number || value instanceof String ? value.hashCode() : 1));
+    if (value instanceof Long number) {
+      return Dice.mix(hash + number.hashCode());
+    } else if (value instanceof String text) {
+      return Dice.mix(hash + text.hashCode());
+    }
+    return Dice.mix(hash + (value instanceof Number ? value.hashCode() : 1));
   }
 
   private static @Nullable Object plain(@Nullable Object value) {

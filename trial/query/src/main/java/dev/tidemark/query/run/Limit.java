@@ -22,8 +22,12 @@ final class Limit {
       List<@Nullable Object[]> best,
       long most,
       Comparator<@Nullable Object[]> order) {
+    // Once there are so many, the first so many are in order.
+    if (best.size() >= most && (most == 0 || order.compare(row, best.get((int) most - 1)) >= 0)) {
+      return;
+    }
     best.add(row);
-    if (best.size() > 2 * most) {
+    if (best.size() == most || best.size() > 2 * most) {
       best.sort(order);
       best.subList((int) most, best.size()).clear();
     }

@@ -1,8 +1,7 @@
 package dev.tidemark.query.run;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -13,10 +12,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One call of an aggregate function. It skips a row with a null among its terms.
  *
- * @param filter a column that must be true, or -1
+ * @param filters the columns that must be true
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record Measure(int[] terms, int filter, Supplier<Total> totals) {
+record Measure(int[] terms, int[] filters, Supplier<Total> totals) {
+  Measure(int[] terms, Supplier<Total> totals) {
+    this(terms, new int[0], totals);
+  }
+
   /**
    * @param slides whether rows will be taken out again
    */
@@ -26,8 +29,8 @@ record Measure(int[] terms, int filter, Supplier<Total> totals) {
     int term = terms.isEmpty() ? -1 : terms.get(0);
     Supplier<Total> plain =
         switch (kind) {
-          case COUNT, COUNTIF -> Sums.Count::new;
-          case SUM, AVG -> () -> new Sums.Sum(term, kind == SqlKind.AVG);
+          case COUNT, COUNTIF -> () -> new Sums.Count(Sums.EACH_ROW_ONCE);
+          case SUM, AVG -> () -> new Sums.Sum(term, Sums.EACH_ROW_ONCE, kind == SqlKind.AVG);
           case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> () -> new Sums.Spread(term, kind);
           case MIN, MAX, ANY_VALUE -> {
             int sign = kind == SqlKind.MIN ? -1 : 1;
@@ -45,9 +48,16 @@ record Measure(int[] terms, int filter, Supplier<Total> totals) {
         };
     Key key = new Key(terms);
     return new Measure(
-        kind == SqlKind.SINGLE_VALUE ? new int[0] : Ints.toArray(terms),
-        kind == SqlKind.COUNTIF ? term : -1,
-        distinct ? () -> new Distinct(plain.get(), key) : plain);
+            kind == SqlKind.SINGLE_VALUE ? new int[0] : Ints.toArray(terms),
+            distinct ? () -> new Distinct(plain.get(), key) : plain)
+        .where(kind == SqlKind.COUNTIF ? term : -1);
+  }
+
+  /**
+   * @param filter a further column that must be true, or -1
+   */
+  Measure where(int filter) {
+    return filter < 0 ? this : new Measure(terms, Ints.concat(filters, new int[] {filter}), totals);
   }
 
   boolean takes(@Nullable Object[] row) {
@@ -56,13 +66,18 @@ record Measure(int[] terms, int filter, Supplier<Total> totals) {
         return false;
       }
     }
-    return filter < 0 || Boolean.TRUE.equals(row[filter]);
+    for (int filter : filters) {
+      if (!Boolean.TRUE.equals(row[filter])) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static final class Distinct implements Total {
     private final Total total;
     private final Key key;
-    private final Multiset<@Nullable Object> seen = HashMultiset.create();
+    private final Object2IntOpenHashMap<@Nullable Object> seen = new Object2IntOpenHashMap<>(2);
 
     Distinct(Total total, Key key) {
       this.total = total;
@@ -71,14 +86,19 @@ record Measure(int[] terms, int filter, Supplier<Total> totals) {
 
     @Override
     public void add(@Nullable Object[] row) {
-      if (seen.add(key.of(row), 1) == 0) {
+      if (seen.addTo(key.of(row), 1) == 0) {
         total.add(row);
       }
     }
 
     @Override
     public boolean remove(@Nullable Object[] row) {
-      return seen.remove(key.of(row), 1) > 1 || total.remove(row);
+      Object value = key.of(row);
+      if (seen.addTo(value, -1) > 1) {
+        return true;
+      }
+      seen.removeInt(value);
+      return total.remove(row);
     }
 
     @Override
@@ -88,13 +108,13 @@ record Measure(int[] terms, int filter, Supplier<Total> totals) {
 
     @Override
     public int heldValues() {
-      return seen.elementSet().size() + total.heldValues();
+      return seen.size() + total.heldValues();
     }
 
     @Override
     public @Nullable Object[] saved() {
       return new @Nullable Object[] {
-        total.saved(), seen.elementSet().stream().map(Key::saved).toArray()
+        total.saved(), seen.keySet().stream().map(Key::saved).toArray()
       };
     }
 
@@ -102,7 +122,7 @@ record Measure(int[] terms, int filter, Supplier<Total> totals) {
     public void restore(@Nullable Object[] saved) {
       total.restore((@Nullable Object[]) Objects.requireNonNull(saved[0]));
       for (Object value : (@Nullable Object[]) Objects.requireNonNull(saved[1])) {
-        seen.add(key.restored(value));
+        seen.put(key.restored(value), 1);
       }
     }
   }

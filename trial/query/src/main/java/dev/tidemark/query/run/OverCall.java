@@ -64,11 +64,16 @@ final class OverCall {
   }
 
   /** Of rows that tie, the one that came first is first. */
-  void fill(List<@Nullable Object[]> arrived, int column) {
+  void fill(List<@Nullable Object[]> arrived, int column, Effort effort) {
     List<@Nullable Object[]> rows = new ArrayList<>(arrived);
     rows.sort(order);
     if (measure != null) {
-      total(rows, measure, column);
+      Frame frame = new Frame(measure, rows);
+      for (int place = 0; place < rows.size(); place++) {
+        int first = edge(rows, place, window.getLowerBound(), 0);
+        int end = edge(rows, place, window.getUpperBound(), 1);
+        rows.get(place)[column] = frame.over(first, end, effort);
+      }
       return;
     }
     long rank = 0;
@@ -95,29 +100,6 @@ final class OverCall {
       return rows.get((int) other)[terms.get(0)];
     }
     return terms.size() > 2 ? row[terms.get(2)] : null;
-  }
-
-  /** Both ends of the frame only move forwards. The total has the rows from one to the other. */
-  private void total(List<@Nullable Object[]> rows, Measure of, int column) {
-    Total total = of.totals().get();
-    for (int place = 0, from = 0, to = 0; place < rows.size(); place++) {
-      int first = edge(rows, place, window.getLowerBound(), 0);
-      while (from < Math.min(first, to)
-          && (!of.takes(rows.get(from)) || total.remove(rows.get(from)))) {
-        from++;
-      }
-      if (from < first) {
-        total = of.totals().get();
-        from = first;
-        to = first;
-      }
-      for (int end = edge(rows, place, window.getUpperBound(), 1); to < end; to++) {
-        if (of.takes(rows.get(to))) {
-          total.add(rows.get(to));
-        }
-      }
-      rows.get(place)[column] = total.result();
-    }
   }
 
   /**

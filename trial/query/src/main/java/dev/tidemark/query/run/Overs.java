@@ -76,7 +76,7 @@ final class Overs {
             (best, row) -> Limit.keep(row, best, most, order),
             partition -> {
               partition.replaceAll(row -> Arrays.copyOf(row, width));
-              byColumn.forEach((column, call) -> call.fill(partition, column));
+              byColumn.forEach((column, call) -> call.fill(partition, column, shelf.effort));
               partition.forEach(out::accept);
             });
   }

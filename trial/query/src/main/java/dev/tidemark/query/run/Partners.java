@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlKind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,9 @@ final class Partners {
   /** A bit for each bound whose column is not in order. */
   private long unordered;
 
+  /** For each bound, its column if that is one of longs, which are halved without their rows. */
+  private long[] @Nullable [] longs = new long[0][];
+
   void narrow(List<Bound> bounds, @Nullable Object[] left) {
     if (!sorted) {
       sort(bounds);
@@ -39,11 +44,29 @@ final class Partners {
         to = from;
       } else if ((unordered >>> i & 1) == 0) {
         boolean upper = bound.isUpper();
-        int edge = Order.first(from, to, place -> holds(bound, left, place) != upper);
+        int edge =
+            longs[i] != null && left[bound.left()] instanceof Long value
+                ? edgeIn(longs[i], value, bound.kind())
+                : Order.first(from, to, place -> holds(bound, left, place) != upper);
         from = upper ? from : edge;
         to = upper ? edge : to;
       }
     }
+  }
+
+  /** The first place at which an upper bound no longer holds, or a lower one does. */
+  private int edgeIn(long[] column, long value, SqlKind kind) {
+    boolean afterEqual = kind == SqlKind.LESS_THAN_OR_EQUAL || kind == SqlKind.GREATER_THAN;
+    int low = from;
+    for (int high = to; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (afterEqual ? column[middle] > value : column[middle] >= value) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
   }
 
   /** Whether a row that is left after {@link #narrow} is within the other bounds too. */
@@ -74,6 +97,7 @@ final class Partners {
 
   private void sort(List<Bound> bounds) {
     sorted = true;
+    longs = new long[bounds.size()][];
     for (int i = 0; i < bounds.size(); i++) {
       int column = bounds.get(i).right();
       Comparator<@Nullable Object[]> order =
@@ -82,6 +106,10 @@ final class Partners {
         rows.sort(order);
       } else if (!Comparators.isInOrder(rows, order)) {
         unordered |= 1L << i;
+      }
+      if (!rows.isEmpty() && rows.get(0)[column] instanceof Long) {
+        longs[i] =
+            rows.stream().mapToLong(row -> (Long) Objects.requireNonNull(row[column])).toArray();
       }
     }
   }

@@ -24,6 +24,7 @@ public final class Shelf {
   @Nullable Company company;
 
   final Map<Recurrence, Tape> recorded = new HashMap<>();
+  final TextNumbers texts = new TextNumbers();
   boolean isRecording;
   Effort effort;
 

@@ -2,7 +2,9 @@ package dev.tidemark.query.run;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
@@ -18,6 +20,7 @@ import org.apache.calcite.rel.core.Uncollect;
 import org.apache.calcite.rel.core.Values;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexOver;
@@ -31,8 +34,12 @@ final class Steps {
   final Formulas formulas;
   final List<CommonStep> common = new ArrayList<>();
 
+  /** Stands for a column that nobody reads. */
+  private final RexNode unread;
+
   Steps(RexBuilder rex) {
     this.rex = rex;
+    unread = rex.makeNullLiteral(rex.getTypeFactory().createSqlType(SqlTypeName.VARCHAR));
     formulas = new Formulas(rex);
   }
 
@@ -62,11 +69,12 @@ final class Steps {
     } else if (step instanceof Filter filter) {
       return filtered(filter, read);
     } else if (step instanceof Aggregate totals) {
-      return Groups.of(totals, this);
+      return Objects.requireNonNullElseGet(
+          SlicedGroups.of(totals, this), () -> Groups.of(totals, this));
     } else if (step instanceof Join join) {
       return new HashJoin(join, read, null, this);
     } else if (step instanceof TableFunctionScan windows) {
-      return Effort.counted(TimeWindows.of(windows, read, this), 1);
+      return Effort.counted(new TimeWindows(windows, this).rows(read, this), 1);
     } else if (step instanceof SetOp sets) {
       return SetOperations.of(sets, read, this);
     } else if (step instanceof Sort sort) {
@@ -117,19 +125,27 @@ final class Steps {
   }
 
   Rows mapped(Rows rows, List<RexNode> expressions, RelDataType type) {
+    if (leaveEachColumn(expressions, type)) {
+      return rows;
+    }
     Formula formula = formulas.of(expressions, type);
     return (shelf, out) -> rows.forEach(shelf, row -> out.accept(formula.of(row)));
   }
 
+  @SuppressWarnings("ReferenceEquality") // A NULL that the query selects is read.
+  private boolean leaveEachColumn(List<RexNode> expressions, RelDataType type) {
+    return expressions.size() == type.getFieldCount()
+        && IntStream.range(0, expressions.size())
+            .allMatch(
+                at ->
+                    expressions.get(at) == unread
+                        || (expressions.get(at) instanceof RexInputRef column
+                            && column.getIndex() == at));
+  }
+
   private List<RexNode> only(ImmutableBitSet read, List<? extends RexNode> columns) {
     List<RexNode> kept = new ArrayList<>();
-    columns.forEach(
-        column ->
-            kept.add(
-                read.get(kept.size())
-                    ? column
-                    : rex.makeNullLiteral(
-                        rex.getTypeFactory().createSqlType(SqlTypeName.VARCHAR))));
+    columns.forEach(column -> kept.add(read.get(kept.size()) ? column : unread));
     return kept;
   }
 

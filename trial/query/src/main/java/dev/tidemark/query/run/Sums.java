@@ -9,19 +9,31 @@ import org.jspecify.annotations.Nullable;
 
 /** The totals that add up. */
 final class Sums {
+  /** In the place of the column that says for how many rows each row stands. */
+  static final int EACH_ROW_ONCE = -1;
+
   private Sums() {}
 
+  private static long rowsIn(@Nullable Object[] row, int weight) {
+    return weight == EACH_ROW_ONCE ? 1 : (Long) Objects.requireNonNull(row[weight]);
+  }
+
   static final class Count implements Total {
+    private final int weight;
     private long count;
+
+    Count(int weight) {
+      this.weight = weight;
+    }
 
     @Override
     public void add(@Nullable Object[] row) {
-      count++;
+      count += rowsIn(row, weight);
     }
 
     @Override
     public boolean remove(@Nullable Object[] row) {
-      count--;
+      count -= rowsIn(row, weight);
       return true;
     }
 
@@ -46,56 +58,86 @@ final class Sums {
     private static final MathContext WIDEST = new MathContext(38, RoundingMode.HALF_UP);
 
     private final int term;
+    private final int weight;
     private final boolean mean;
-    private @Nullable BigDecimal exact;
+
+    /**
+     * An exact sum is these two together. Integers go to the first for as long as it holds them.
+     */
+    private long whole;
+
+    private BigDecimal exact = BigDecimal.ZERO;
+    private boolean isFloating;
     private double floating;
     private long count;
 
-    Sum(int term, boolean mean) {
+    Sum(int term, int weight, boolean mean) {
       this.term = term;
+      this.weight = weight;
       this.mean = mean;
     }
 
     @Override
     public void add(@Nullable Object[] row) {
-      count++;
-      if (row[term] instanceof BigDecimal number) {
-        exact = exact == null ? number : exact.add(number);
+      count += rowsIn(row, weight);
+      Object value = Objects.requireNonNull(row[term]);
+      if (value instanceof Double number) {
+        isFloating = true;
+        floating += number;
+      } else if (value instanceof BigDecimal number) {
+        exact = exact.signum() == 0 ? number : exact.add(number);
       } else {
-        floating += (Double) Objects.requireNonNull(row[term]);
+        long more = ((Number) value).longValue();
+        long sum = whole + more;
+        if (((whole ^ sum) & (more ^ sum)) < 0) {
+          exact = exactSum();
+          sum = more;
+        }
+        whole = sum;
       }
     }
 
     @Override
     public boolean remove(@Nullable Object[] row) {
-      count--;
-      exact = exact == null ? null : exact.subtract((BigDecimal) row[term]);
-      return exact != null;
+      if (isFloating) {
+        return false;
+      }
+      count -= rowsIn(row, weight);
+      Number value = (Number) Objects.requireNonNull(row[term]);
+      exact =
+          exact.subtract(
+              value instanceof BigDecimal number ? number : BigDecimal.valueOf(value.longValue()));
+      return true;
     }
 
     @Override
     public @Nullable Object result() {
       if (count == 0) {
         return null;
-      } else if (exact == null) {
+      } else if (isFloating) {
         return mean ? floating / (double) count : floating;
       }
-      return mean ? exact.divide(BigDecimal.valueOf(count), WIDEST) : exact;
+      return mean ? exactSum().divide(BigDecimal.valueOf(count), WIDEST) : exactSum();
     }
 
     @Override
     public @Nullable Object[] saved() {
-      return new @Nullable Object[] {count, exact == null ? (Object) floating : exact};
+      return new @Nullable Object[] {count, isFloating ? (Object) floating : exactSum()};
     }
 
     @Override
     public void restore(@Nullable Object[] saved) {
       count = (Long) Objects.requireNonNull(saved[0]);
       if (saved[1] instanceof Double sum) {
+        isFloating = true;
         floating = sum;
       } else {
-        exact = (BigDecimal) saved[1];
+        exact = (BigDecimal) Objects.requireNonNull(saved[1]);
       }
+    }
+
+    private BigDecimal exactSum() {
+      return whole == 0 ? exact : exact.add(BigDecimal.valueOf(whole));
     }
   }
 

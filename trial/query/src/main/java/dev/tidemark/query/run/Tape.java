@@ -21,6 +21,7 @@ final class Tape {
     DECIMAL,
     WIDE_DECIMAL,
     TEXT,
+    NUMBERED_TEXT,
     ARRAY,
     OBJECT
   }
@@ -91,7 +92,12 @@ final class Tape {
     } else if (value instanceof Long number) {
       start(Tag.LONG, Long.BYTES).putLong(number);
     } else if (value instanceof String text) {
-      write(Tag.TEXT, text);
+      int number = shelf.texts.numberOf(text);
+      if (number == TextNumbers.NONE) {
+        write(Tag.TEXT, text);
+      } else {
+        start(Tag.NUMBERED_TEXT, Integer.BYTES).putInt(number);
+      }
     } else if (value instanceof BigDecimal number && number.precision() <= 18) {
       start(Tag.DECIMAL, Long.BYTES + Integer.BYTES)
           .putLong(number.scaleByPowerOfTen(number.scale()).longValue())
@@ -142,6 +148,7 @@ final class Tape {
       case DECIMAL -> BigDecimal.valueOf(in.getLong(), in.getInt());
       case WIDE_DECIMAL -> new BigDecimal(text(in));
       case TEXT -> text(in);
+      case NUMBERED_TEXT -> shelf.texts.textOf(in.getInt());
       case ARRAY -> read(in, in.getInt());
       case OBJECT -> objects.get(in.getInt());
     };

@@ -12,6 +12,9 @@ final class WaitingGroups {
   /** Each time, all the totals are read and written again. */
   private static final int ROW_BYTES_PER_TOTAL_BYTE = 2;
 
+  /** For each row that the heap may hold. All buckets together then have 256 MiB of rows. */
+  private static final long FEWEST_BYTES_PER_ROW = 8;
+
   private final Shelf shelf;
   private Tape totals;
   private Tape rows;
@@ -38,7 +41,9 @@ final class WaitingGroups {
    */
   boolean isDue(int mostGroups) {
     return count <= mostGroups
-        && rows.bytes() > Math.max(shelf.mostRows, ROW_BYTES_PER_TOTAL_BYTE * totals.bytes());
+        && rows.bytes()
+            > Math.max(
+                FEWEST_BYTES_PER_ROW * shelf.mostRows, ROW_BYTES_PER_TOTAL_BYTE * totals.bytes());
   }
 
   /** Hands over all that it has, the totals first, and gives their room back to the shelf. */

@@ -24,7 +24,7 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Computes sums, averages and variances in a wide type, and casts them back as Flink does. */
 record Totals(Calls calls) {
-  /** A function of terms of one type, whose result is of that type too. */
+  /** A function of doubles that gives a double, or of exact numbers that gives a decimal. */
   private record Wide(SqlAggFunction function, RelDataType type, RexNode term) {}
 
   RelNode mend(Aggregate totals) {
@@ -149,6 +149,8 @@ record Totals(Calls calls) {
     SqlAggFunction wide =
         SqlBasicAggFunction.create(
             kind + "_" + name, kind, ReturnTypes.explicit(result), OperandTypes.ANY);
-    return Optional.of(new Wide(wide, result, calls.as(name, terms.get(0))));
+    RexNode term = terms.get(0);
+    boolean isWhole = exact && SqlTypeUtil.isIntType(term.getType());
+    return Optional.of(new Wide(wide, result, isWhole ? term : calls.as(name, term)));
   }
 }
