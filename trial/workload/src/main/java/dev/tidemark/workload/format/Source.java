@@ -1,5 +1,6 @@
 package dev.tidemark.workload.format;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -40,7 +41,9 @@ final class Source {
   private final long[] ordinalsOf = new long[16];
 
   private final int[] ordinals = new int[16];
-  private final @Nullable DateTimeFormatter pattern;
+
+  /** Null unless it is spelled by the calendar. */
+  private final @Nullable TimeTexts times;
 
   Source(Contract.Input input, Mapping mapping, Texts texts) {
     this(input, mapping, texts, EventDigits.NONE, 0);
@@ -83,7 +86,10 @@ final class Source {
             && !mapping.style().calendar();
     unit = isDecimal ? BigInteger.TEN.pow(mapping.scale()).longValue() : 1;
     isDouble = type.kind() == Kind.FLOATING && !mapping.style().calendar();
-    this.pattern = pattern;
+    times =
+        mapping.style().calendar()
+            ? new TimeTexts(Objects.requireNonNullElse(pattern, DateTimeFormatter.ISO_INSTANT))
+            : null;
   }
 
   /** The same, but that it writes a time in the zone of a real record's, and spells that alike. */
@@ -132,9 +138,8 @@ final class Source {
   }
 
   String text(long value) {
-    if (mapping.style().calendar()) {
-      Instant instant = Instant.ofEpochMilli(unscaled(value));
-      return pattern == null ? instant.toString() : pattern.format(instant);
+    if (times != null) {
+      return times.text(unscaled(value));
     }
     return switch (type.kind()) {
       case EXACT -> BigDecimal.valueOf(unscaled(value), mapping.scale()).toPlainString();
@@ -165,6 +170,9 @@ final class Source {
     if (isText) {
       return texts.write(value, into, at);
     }
+    if (times != null) {
+      return times.write(unscaled(value), into, at);
+    }
     if (isWhole && unscaled(value) >= 0) {
       return Digits.whole(unscaled(value), into, at);
     }
@@ -177,7 +185,7 @@ final class Source {
     if (isDouble && DoubleDigits.canWrite(floating(value))) {
       return DoubleDigits.write(floating(value), into, at);
     }
-    byte[] bytes = text(value).getBytes(pattern == null ? US_ASCII : UTF_8);
+    byte[] bytes = text(value).getBytes(US_ASCII);
     System.arraycopy(bytes, 0, into, at, bytes.length);
     return at + bytes.length;
   }
