@@ -1,5 +1,8 @@
 package dev.tidemark.query.run;
 
+import org.apache.calcite.sql.type.SqlTypeUtil;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +33,9 @@ final class Groups {
 
   private final boolean isOneGroup;
 
+  /** The place in the key of the column that chooses a group's first bucket, or -1. */
+  private final int leading;
+
   private Groups(Aggregate step, ImmutableBitSet columns, Steps steps) {
     isOneGroup = columns.isEmpty();
     measures =
@@ -40,6 +46,12 @@ final class Groups {
         step.getGroupSet().asList().stream()
             .map(column -> columns.get(column) ? column : -1)
             .toList();
+    leading =
+        IntStream.range(0, sources.size())
+            .filter(at -> sources.get(at) >= 0)
+            .filter(at -> measures.isEmpty() && columns.cardinality() > 1 && SqlTypeUtil.isTimestamp(step.getRowType().getFieldList().get(at).getType()))
+            .findFirst()
+            .orElse(-1);
   }
 
   static Rows of(Aggregate step, Steps steps) {
@@ -97,6 +109,7 @@ final class Groups {
     private final int depth;
     private final int mostOnTheHeap;
     private boolean isFull;
+    private long rows;
 
     /**
      * @param depth how often its rows have been put in buckets. At the most, it keeps all groups.
@@ -109,7 +122,14 @@ final class Groups {
     }
 
     void add(@Nullable Object[] row) {
-      isFull |= maySpill() && groups.size() >= mostOnTheHeap;
+      rows++;
+      if (!isFull && maySpill() && groups.size() >= mostOnTheHeap) {
+        isFull = true;
+        // Groups that get few rows are not worth a look for each further row.
+        if (rows < 2L * groups.size() && !isOneGroup) {
+          groups.drainStates(saved -> bucket(numberOf(saved, true)).keep(saved));
+        }
+      }
       if (!groups.add(row, !isFull)) {
         putOff(row);
       } else if (groups.heldValues() > (long) VALUES_PER_ROW * shelf.mostRows
@@ -117,7 +137,7 @@ final class Groups {
           && groups.size() > Math.min(FEW_GROUPS, mostOnTheHeap / 2)
           && !isOneGroup
           && maySpill()) {
-        groups.drainStates(saved -> bucket(groups.bucketOf(saved, true, depth)).keep(saved));
+        groups.drainStates(saved -> bucket(numberOf(saved, true)).keep(saved));
         isFull = true;
       }
     }
@@ -127,13 +147,21 @@ final class Groups {
     }
 
     private void putOff(@Nullable Object[] row) {
-      WaitingGroups bucket = bucket(groups.bucketOf(row, false, depth));
+      WaitingGroups bucket = bucket(numberOf(row, false));
       bucket.add(row);
       if (bucket.isDue(mostOnTheHeap)) {
         Tally whole = new Tally(sources, measures);
         bucket.drain(whole::restore, waited -> whole.add(waited, true));
         whole.drainStates(bucket::keep);
       }
+    }
+
+    private int numberOf(@Nullable Object[] row, boolean isAResult) {
+      if (depth > 0 || leading < 0) {
+        return groups.bucketOf(row, isAResult, depth);
+      }
+      Object value = row[isAResult ? leading : sources.get(leading)];
+      return (value instanceof Long time ? (int) (time >> 15) : 0) & (Buckets.COUNT - 1);
     }
 
     private WaitingGroups bucket(int number) {

@@ -43,6 +43,9 @@ final class Tally {
 
   /** Returns false if the row's group is new, and may not start. */
   boolean add(@Nullable Object[] row, boolean mayStart) {
+    if (!mayStart && size() == 0) {
+      return false;
+    }
     Total[] totals = groups.get(row, ofRows);
     if (totals == null) {
       if (!mayStart) {
