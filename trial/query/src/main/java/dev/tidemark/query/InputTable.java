@@ -45,6 +45,7 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
   private final List<Field> fields;
   private final List<OpaqueField> opaque;
   private final List<String> primaryKey;
+  private final List<String> key;
   private final boolean addsTime;
   private final boolean ofChanges;
   private final String timeColumn;
@@ -61,10 +62,8 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
     this.input = input;
     this.events = events;
     fields = rule.fields();
-    primaryKey =
-        rule.changelog() == null || ofChanges
-            ? List.of()
-            : Lists.transform(rule.keyFields(), Field::name);
+    key = Lists.transform(rule.keyFields(), Field::name);
+    primaryKey = rule.changelog() == null || ofChanges ? List.of() : key;
     opaque = OpaqueField.of(rule);
     addsTime = rule.time() == null && (ofChanges || !declared.lacks(EVENT_TIME));
     timeColumn = Objects.requireNonNullElse(rule.time(), EVENT_TIME);
@@ -78,6 +77,11 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
   @Override
   public String timeColumn() {
     return timeColumn;
+  }
+
+  @Override
+  public boolean isKey(String column) {
+    return key.contains(column);
   }
 
   boolean isEventTime(String column) {

@@ -116,6 +116,7 @@ class LargeTablesTest {
         "SELECT * FROM (SELECT a.id, b.id AS other, ROW_NUMBER() OVER (PARTITION BY a.d ORDER BY b.n, b.id DESC, a.id) AS r FROM a LEFT JOIN b ON a.k = b.k AND b.n > a.n) WHERE {r <= 3}",
         "SELECT s, n, SUM(d), COUNT(DISTINCT k), MIN(ts) FROM a GROUP BY s, n",
         "SELECT s, n, COUNT(DISTINCT k, n), SUM(DISTINCT d), SUM(d / 7e0), AVG(d), STDDEV_POP(d / 7e0), MAX(ts), LISTAGG(s, '-') FROM a GROUP BY GROUPING SETS ((s, n), (n), ())",
+        "SELECT DISTINCT n, k, s FROM a",
         "SELECT s, d FROM a EXCEPT ALL SELECT s, -d FROM a"
       })
   void shortcutsAndBucketsChangeNoRow(String sql) throws SQLException {

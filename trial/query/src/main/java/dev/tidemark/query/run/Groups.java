@@ -1,14 +1,17 @@
 package dev.tidemark.query.run;
 
-import org.apache.calcite.sql.type.SqlTypeUtil;
-import java.util.Objects;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.AggregateCall;
+import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rel.core.TableScan;
+import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +36,13 @@ final class Groups {
 
   private final boolean isOneGroup;
 
-  /** The place in the key of the column that chooses a group's first bucket, or -1. */
-  private final int leading;
+  /**
+   * The column that alone chooses the first bucket of a {@code DISTINCT}, if it has an input's key.
+   * Later steps mostly join and group by that key, and then find their state in the cache.
+   */
+  private final @Nullable Key leadOfRows;
+
+  private final @Nullable Key leadOfResults;
 
   private Groups(Aggregate step, ImmutableBitSet columns, Steps steps) {
     isOneGroup = columns.isEmpty();
@@ -46,12 +54,27 @@ final class Groups {
         step.getGroupSet().asList().stream()
             .map(column -> columns.get(column) ? column : -1)
             .toList();
-    leading =
+    int leading =
         IntStream.range(0, sources.size())
             .filter(at -> sources.get(at) >= 0)
-            .filter(at -> measures.isEmpty() && columns.cardinality() > 1 && SqlTypeUtil.isTimestamp(step.getRowType().getFieldList().get(at).getType()))
+            .filter(at -> measures.isEmpty() && isAnInputsKey(step.getInput(), sources.get(at)))
             .findFirst()
             .orElse(-1);
+    leadOfRows = leading < 0 ? null : new Key(List.of(sources.get(leading)));
+    leadOfResults = leading < 0 ? null : new Key(List.of(leading));
+  }
+
+  private static boolean isAnInputsKey(RelNode step, int column) {
+    if (step instanceof Project project) {
+      return project.getProjects().get(column) instanceof RexInputRef same
+          && isAnInputsKey(project.getInput(), same.getIndex());
+    } else if (step instanceof Filter filter) {
+      return isAnInputsKey(filter.getInput(), column);
+    }
+    return step instanceof TableScan scan
+        && scan.getTable()
+            .unwrapOrThrow(Scannable.class)
+            .isKey(scan.getRowType().getFieldNames().get(column));
   }
 
   static Rows of(Aggregate step, Steps steps) {
@@ -157,11 +180,10 @@ final class Groups {
     }
 
     private int numberOf(@Nullable Object[] row, boolean isAResult) {
-      if (depth > 0 || leading < 0) {
+      if (depth > 0 || leadOfResults == null || leadOfRows == null) {
         return groups.bucketOf(row, isAResult, depth);
       }
-      Object value = row[isAResult ? leading : sources.get(leading)];
-      return (value instanceof Long time ? (int) (time >> 15) : 0) & (Buckets.COUNT - 1);
+      return Buckets.numberOf(row, isAResult ? leadOfResults : leadOfRows, depth);
     }
 
     private WaitingGroups bucket(int number) {

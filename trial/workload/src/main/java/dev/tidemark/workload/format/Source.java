@@ -1,6 +1,5 @@
 package dev.tidemark.workload.format;
 
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -16,8 +15,8 @@ import dev.tidemark.spec.times.EventDigits;
 import dev.tidemark.spec.times.FineDigits;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.time.Instant;
 import java.time.format.DateTimeFormatter;
+import java.util.Objects;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
