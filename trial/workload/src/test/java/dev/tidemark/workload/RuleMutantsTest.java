@@ -7,11 +7,20 @@ import dev.tidemark.spec.Scene;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.spec.SpecJson;
+import dev.tidemark.spec.contract.Contract;
+import dev.tidemark.spec.formulas.Formulas;
+import dev.tidemark.workload.aim.Evaluation;
+import dev.tidemark.workload.aim.Events;
 import dev.tidemark.workload.mutants.Programme;
 import dev.tidemark.workload.mutants.RuleMutants;
 import dev.tidemark.workload.mutants.SceneSearch;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -125,6 +134,52 @@ class RuleMutantsTest {
             "workload.generator=" + Dealer.class.getName());
 
     assertThat(programme.scenes()).isNotEmpty().allMatch(each -> each.scene().keys() == 16);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aMutantThatIsSparedItsRunWouldHaveGivenTheSameRows(long seed) {
+    Spec whole =
+        specOf(
+            """
+              stages:
+                once: {deduplicate-by: qty}
+                same: {fields: {x: "if(qty > 100, qty, qty)", cents: "price * 100 * 0.01"}}
+                other: {fields: {y: "if(x > 450, abs(v), least(x, 2000))"}, filter: y >= 0}
+                sums: {key: k, window: {tumbling: 10m, late: dropped}, fields: {n: "sum(y) + max(x)", c: "min(cents)"}}
+              outputs: {rows: {from: sums, fields: {n: "greatest(n, -1)", c: "c * 0.01"}}}
+            """);
+    Scene scene = Scene.of(whole, 48, 2, 1, true).drawn(seed, null);
+    Spec spec = scene.appliedTo(whole);
+    Events events = Scenarios.of(spec).eventsOf(scene, LOADER).orElseThrow().drafts();
+    RuleMutants mutants = new RuleMutants(spec.contract(), LOADER, RuleMutants.Taming.NONE);
+    List<String> right = new ArrayList<>();
+    Evaluation.Records records = Objects.requireNonNull(run(spec.contract(), events, right));
+
+    List<Contract> spared =
+        IntStream.range(0, mutants.names().size())
+            .mapToObj(mutants::contractOf)
+            .filter(each -> new Evaluation(each, Formulas.of(each)).changesNoneOf(records))
+            .toList();
+
+    assertThat(spared).hasSizeBetween(3, mutants.names().size() - 3);
+    for (Contract mutant : spared) {
+      List<String> rows = new ArrayList<>();
+      run(mutant, events, rows);
+      assertThat(rows).isNotEmpty().isEqualTo(right);
+    }
+  }
+
+  private static Evaluation.@Nullable Records run(
+      Contract contract, Events events, List<String> rows) {
+    return new Evaluation(contract, Formulas.of(contract))
+        .run(
+            events,
+            (stage, arrivals) -> List.of(),
+            (output, cells, values) ->
+                rows.add(
+                    Arrays.toString(values)
+                        + cells.stream().map(cell -> cell.value().type()).toList()));
   }
 
   @Test

@@ -110,6 +110,11 @@ public final class Program {
     }
   }
 
+  /** Whether another has the same instructions and constants. */
+  public boolean isLike(Program other) {
+    return Arrays.equals(steps, other.steps) && Arrays.equals(initial, other.initial);
+  }
+
   /** Its comparisons and roundings. */
   public List<Boundary> boundaries() {
     return boundaries;

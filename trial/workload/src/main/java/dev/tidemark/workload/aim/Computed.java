@@ -2,6 +2,7 @@ package dev.tidemark.workload.aim;
 
 import dev.tidemark.spec.expression.Boundary;
 import dev.tidemark.spec.expression.Type;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ final class Computed extends Node {
     final Step.Compute step;
 
     private final long[] registers;
+    private final Boundary[] ofDoubles;
     private final int[] places;
     private final int[] targets;
     private @Nullable Computed inHand;
@@ -19,6 +21,10 @@ final class Computed extends Node {
     Runner(Step.Compute step) {
       this.step = step;
       registers = step.program().newRegisters();
+      ofDoubles =
+          step.program().boundaries().stream()
+              .filter(boundary -> boundary.operands() == Type.Kind.FLOATING)
+              .toArray(Boundary[]::new);
       places = step.loads().keySet().stream().mapToInt(Integer::intValue).toArray();
       targets = step.loads().values().stream().mapToInt(value -> value.register()).toArray();
     }
@@ -46,6 +52,10 @@ final class Computed extends Node {
   @Nullable Goal served;
 
   private final Runner runner;
+
+  /** Its registers, once it has been asked for one out of turn. Each boundary's search does so. */
+  private long @Nullable [] kept;
+
   private long cost;
   private int costAt = -1;
   private @Nullable Boundary wrong;
@@ -67,6 +77,7 @@ final class Computed extends Node {
     time = source.time;
     passes = source.passes;
     values = null;
+    kept = null;
     if (incoming == null) {
       return;
     }
@@ -82,6 +93,13 @@ final class Computed extends Node {
     }
     passes &= step.filter() < 0 || registers[step.filter()] == 1;
     values = made;
+  }
+
+  /** Whether another step would make the same record of its source. */
+  boolean isTheSameBy(Runner other) {
+    Node twin = new Computed(other, source).fresh();
+    source.readers.remove(source.readers.size() - 1);
+    return twin.passes == fresh().passes && Arrays.equals(twin.values, values);
   }
 
   /** The fewer events are behind it, and the more is well with them, the lower. */
@@ -109,8 +127,12 @@ final class Computed extends Node {
 
   /** Whether the order of a right job's floating-point operations would decide a boundary. */
   boolean isBlurred() {
-    return runner.step.program().boundaries().stream()
-        .anyMatch(boundary -> boundary.isBlurred(left(boundary), right(boundary)));
+    for (Boundary boundary : runner.ofDoubles) {
+      if (boundary.isBlurred(left(boundary), right(boundary))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** From now on it is computed as by a job that has this boundary wrong, or none. */
@@ -125,6 +147,11 @@ final class Computed extends Node {
     if (incoming == null) {
       return Type.NULL;
     }
-    return (runner.inHand == this ? runner.registers : runner.run(this, incoming))[number];
+    if (runner.inHand == this) {
+      return runner.registers[number];
+    } else if (kept == null) {
+      kept = runner.run(this, incoming).clone();
+    }
+    return kept[number];
   }
 }

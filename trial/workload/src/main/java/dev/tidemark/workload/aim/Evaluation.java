@@ -57,6 +57,17 @@ public final class Evaluation {
     }
   }
 
+  /** The records of each step, as one run has made them. */
+  public static final class Records {
+    private final List<Step> steps;
+    private final Slice slice;
+
+    private Records(List<Step> steps, Slice slice) {
+      this.steps = steps;
+      this.slice = slice;
+    }
+  }
+
   private final Contract contract;
   private final Formulas formulas;
 
@@ -66,10 +77,35 @@ public final class Evaluation {
   }
 
   /**
-   * Returns false if a right job need not give just these rows: a formula has overflowed, or the
+   * True only if a run would give the rows of another contract's run. It costs only the steps in
+   * which the two differ, as those are tried on the other's records.
+   */
+  public boolean changesNoneOf(Records others) {
+    List<Step> own = new Steps(contract, formulas, Map.of()).all;
+    return own.size() == others.steps.size()
+        && IntStream.range(0, own.size())
+            .allMatch(
+                at ->
+                    own.get(at).isLike(others.steps.get(at))
+                        || makesTheSame(
+                            own.get(at), others.steps.get(at), others.slice.recordsOf(at)));
+  }
+
+  private static boolean makesTheSame(Step step, Step other, List<Node> records) {
+    if (!(step instanceof Step.Compute own
+        && other instanceof Step.Compute theirs
+        && own.from() == theirs.from())) {
+      return false;
+    }
+    Computed.Runner runner = new Computed.Runner(own);
+    return records.stream().allMatch(record -> ((Computed) record).isTheSameBy(runner));
+  }
+
+  /**
+   * Returns null if a right job need not give just these rows: a formula has overflowed, or the
    * order of floating-point operations would decide a comparison.
    */
-  public boolean run(Events events, Models models, RowListener rows) {
+  public @Nullable Records run(Events events, Models models, RowListener rows) {
     Aims aims =
         new Aims(
             contract,
@@ -107,7 +143,7 @@ public final class Evaluation {
         }
       }
     }
-    return certain;
+    return certain ? new Records(aims.steps, slice) : null;
   }
 
   private static List<Arrival> arrivalsAt(

@@ -39,7 +39,12 @@ public final class RuleMutants implements Mutants {
   /** How one evaluation has ended. */
   private sealed interface Result {}
 
-  private record Written(Map<String, Rows> byOutput, long steps) implements Result {}
+  /**
+   * @param records null under a model of the whole job
+   */
+  private record Written(
+      Map<String, Rows> byOutput, long steps, Evaluation.@Nullable Records records)
+      implements Result {}
 
   private enum Failure implements Result {
     /** A model has thrown or does not end, and a job that is like it would not pass either. */
@@ -134,13 +139,24 @@ public final class RuleMutants implements Mutants {
       if (!told.isEmpty() && resultOf(right, scene, pace, allowed) instanceof Written expected) {
         long enough = SLOWDOWN * expected.steps + SPARE_STEPS;
         for (int mutant : told.stream().toArray()) {
-          told.set(mutant, differs(resultOf(mutants.get(mutant), scene, pace, enough), expected));
+          Mutant own = mutants.get(mutant);
+          told.set(
+              mutant,
+              !changesNoRecord(own, expected)
+                  && differs(resultOf(own, scene, pace, enough), expected));
         }
       } else {
         told.clear();
       }
     }
     return () -> told;
+  }
+
+  /** Most mutants that are left after the first scenes are such, and each scene tries them all. */
+  private static boolean changesNoRecord(Mutant mutant, Written expected) {
+    return mutant.modelMistake == ModelCopies.NONE
+        && expected.records != null
+        && new Evaluation(mutant.contract, mutant.formulas).changesNoneOf(expected.records);
   }
 
   private static boolean differs(Result result, Written expected) {
@@ -167,9 +183,9 @@ public final class RuleMutants implements Mutants {
     try {
       if (contract.basis() == Contract.Basis.MODEL) {
         run.ofTheJob((output, row) -> Objects.requireNonNull(byOutput.get(output)).add(row));
-        return new Written(byOutput, loader.steps());
+        return new Written(byOutput, loader.steps(), null);
       }
-      boolean certain =
+      Evaluation.Records records =
           new Evaluation(mutant.contract, mutant.formulas)
               .run(
                   scene.drafts(),
@@ -182,7 +198,7 @@ public final class RuleMutants implements Mutants {
                   (output, cells, values) ->
                       Optional.ofNullable(byOutput.get(output))
                           .ifPresent(rows -> rows.add(boxed(cells, values, scene.texts()))));
-      return certain ? new Written(byOutput, loader.steps()) : Failure.UNCERTAIN;
+      return records == null ? Failure.UNCERTAIN : new Written(byOutput, loader.steps(), records);
     } catch (UserModel.Broken | ModelRun.Broken | ModelLoader.OutOfSteps thrown) {
       return Failure.BROKEN;
     } catch (Rows.TooMany | LinkageError | StackOverflowError unknown) {
