@@ -41,6 +41,11 @@ import org.jspecify.annotations.Nullable;
  * The queries of a contract's outputs. Only those that call the job's functions run in its sandbox.
  */
 final class Queries {
+  // The most rows that a trial's queries may work on. That is some minutes at full size, where a
+  // job that made as many rows would take most of an hour.
+  private static final long ROWS_IN_ANY_TRIAL = 1_000_000_000;
+  private static final long ROWS_PER_EVENT = 1_000;
+
   private final Map<String, Query> byOutput = new LinkedHashMap<>();
   final Release release;
   private @Nullable Contract written;
@@ -177,7 +182,8 @@ final class Queries {
       Function<BiPredicate<Workload, Long>, TrueEvents> without,
       RowTexts texts,
       MetConditions met) {
-    Together seed = new Together(events);
+    long mostRows = ROWS_IN_ANY_TRIAL + ROWS_PER_EVENT * spec.workload().events();
+    Together seed = new Together(events.allowing(mostRows));
     var answers = askForRows(seed, spec, texts, (row, name) -> {});
     byOutput.values().stream()
         .map(query -> query.observe(seed, met))
@@ -193,6 +199,8 @@ final class Queries {
             List.of(), "the query of '%s' failed: %s".formatted(name, e.getMessage()));
       }
     }
+    // A rerun costs what the first run did, and one that stopped would lose an excuse.
+    events.allowing(Long.MAX_VALUE);
     QueriedRows.Reruns reruns =
         new QueriedRows.Reruns() {
           @Override

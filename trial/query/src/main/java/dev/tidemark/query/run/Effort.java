@@ -1,8 +1,8 @@
 package dev.tidemark.query.run;
 
 /**
- * Counts the rows that pass through queries' steps. A sliding window or a join may make thousands
- * of each event, where a job that keeps slices or sorted state does not.
+ * Counts the rows that pass through queries' steps. A join may make thousands of each event, where
+ * a job that keeps sorted state does not.
  */
 public final class Effort {
   private static final int ROWS_PER_STEP = 1 << 16;
@@ -28,7 +28,9 @@ public final class Effort {
     rows += more;
     if (rows > nextStep) {
       if (rows > mostRows) {
-        throw new IllegalStateException("it takes more than " + mostRows + " rows' work");
+        throw new IllegalStateException(
+            "it takes more than %d rows' work. Give its joins a key or a narrower bound, or lower workload.events"
+                .formatted(mostRows));
       }
       nextStep = Math.min(mostRows, rows + ROWS_PER_STEP);
       onStep.run();
