@@ -165,23 +165,6 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
     };
   }
 
-  @Override
-  public void scan(ImmutableBitSet asked, RowSink out) {
-    int[] heldAt = inOrder(TYPES).stream().mapToInt(RelDataTypeField::getIndex).toArray();
-    ImmutableBitSet columns = ImmutableBitSet.of(Lists.transform(asked.asList(), at -> heldAt[at]));
-    scanAsHeld(
-        columns,
-        IntStream.range(0, heldAt.length).allMatch(at -> heldAt[at] == at)
-            ? out
-            : held -> {
-              @Nullable Object[] row = new Object[heldAt.length];
-              for (int at = 0; at < row.length; at++) {
-                row[at] = held[heldAt[at]];
-              }
-              out.accept(row);
-            });
-  }
-
   private static LongFunction<@Nullable Object> boxingOf(
       Type held, RelDataType type, TrueEvents events) {
     if (held.kind() == Type.Kind.TEXT) {
@@ -203,40 +186,44 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
     return type.getSqlTypeName() == SqlTypeName.REAL ? (Object) number.floatValue() : value;
   }
 
-  private void scanAsHeld(ImmutableBitSet columns, RowSink out) {
-    List<RelDataTypeField> types = asHeld(TYPES).getFieldList();
+  @Override
+  public void scan(ImmutableBitSet asked, RowSink out) {
+    List<RelDataTypeField> inOrder = inOrder(TYPES);
+    int[] places = new int[inOrder.size()];
+    IntStream.range(0, places.length).forEach(at -> places[inOrder.get(at).getIndex()] = at);
     TrueEvents now = events.get();
-    int[] read = columns.intersect(ImmutableBitSet.range(fields.size())).toArray();
+    int[] read = IntStream.range(0, fields.size()).filter(at -> asked.get(places[at])).toArray();
     LongFunction<?>[] boxes =
         Arrays.stream(read)
-            .mapToObj(
-                column -> boxingOf(fields.get(column).type(), types.get(column).getType(), now))
+            .mapToObj(at -> boxingOf(fields.get(at).type(), inOrder.get(places[at]).getType(), now))
             .toArray(LongFunction<?>[]::new);
-    int time = addsTime ? fields.size() : Lists.transform(fields, Field::name).indexOf(timeColumn);
+    int held = addsTime ? fields.size() : Lists.transform(fields, Field::name).indexOf(timeColumn);
+    int time = held >= 0 && asked.get(places[held]) ? places[held] : -1;
     int firstOpaque = fields.size() + (addsTime ? 1 : 0);
-    int width = firstOpaque + opaque.size();
-    boolean readsOpaque = columns.intersects(ImmutableBitSet.range(firstOpaque, width));
+    int endOfOpaque = firstOpaque + opaque.size();
+    boolean readsOpaque =
+        IntStream.range(firstOpaque, endOfOpaque).anyMatch(at -> asked.get(places[at]));
     now.forEach(
         input,
         ofChanges,
         (event, place) -> {
-          @Nullable Object[] row = new Object[width + (ofChanges ? 2 : 0)];
+          @Nullable Object[] row = new Object[places.length];
           for (int at = 0; at < read.length; at++) {
-            row[read[at]] = boxes[at].apply(event.values[read[at]]);
+            row[places[read[at]]] = boxes[at].apply(event.values[read[at]]);
           }
-          if (time >= 0 && row[time] == null && columns.get(time)) {
+          if (time >= 0 && row[time] == null) {
             row[time] = event.time;
           }
           if (readsOpaque && !event.deletes) {
             int column = firstOpaque;
             for (Content content :
                 now.workload.opaqueFields(input).of(event.version, event.time, event.values)) {
-              row[column++] = content.value() == null ? null : content;
+              row[places[column++]] = content.value() == null ? null : content;
             }
           }
           if (ofChanges) {
-            row[width] = event.deletes;
-            row[width + 1] = (long) place;
+            row[places[endOfOpaque]] = event.deletes;
+            row[places[endOfOpaque + 1]] = (long) place;
           }
           out.accept(row);
         });

@@ -21,6 +21,8 @@ import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.workload.aim.QuerySketch;
 import dev.tidemark.workload.format.Copies;
 import dev.tidemark.workload.format.ExpectedRows;
+import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
+import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -76,6 +78,7 @@ public final class Query {
   private final ExpectedRows expected;
   private final Declared declared;
   private final List<RelDataTypeField> columns;
+  private final String[] names;
   private final Map<String, CopiedTime> times;
   final Program program;
   private final Dialect dialect;
@@ -141,6 +144,7 @@ public final class Query {
       RelNode plan = freshPlan.get();
       LocalZone.requireNoPartIn(plan, declared);
       columns = withRoomIn(stated.wire(), plan.getRowType().getFieldList());
+      names = columns.stream().map(RelDataTypeField::getName).toArray(String[]::new);
       times = new SelectedTimes(contract).in(dialect.plan(sql, SelectedTimes::withCutsShown));
       asWritten = () -> dialect.asWritten(sql);
       byWindow = ClosedWindows.settleAllRowsOf(plan);
@@ -309,7 +313,7 @@ public final class Query {
    */
   public void run(TrueEvents seed, boolean inTable, Consumer<Map<String, Object>> rows)
       throws SQLException {
-    run(program, seed, inTable, rows);
+    run(program, seed, values -> rows.accept(flat(values, inTable)));
   }
 
   /** Whether another text has the same plan. */
@@ -339,23 +343,16 @@ public final class Query {
     return new Program(dialect.plan(sql));
   }
 
-  void run(Program plan, TrueEvents seed, boolean inTable, Consumer<Map<String, Object>> rows)
-      throws SQLException {
-    run(
-        plan,
-        seed,
-        values -> {
-          Map<String, @Nullable Object> row = new HashMap<>();
-          for (RelDataTypeField column : columns) {
-            row.put(
-                column.getName(),
-                asWritten(column.getName(), values.get(column.getIndex()), inTable));
-          }
-          rows.accept(expected.flat(row));
-        });
+  /** One of the rows that a plan has given, as {@link #run} gives it. */
+  Map<String, Object> flat(List<@Nullable Object> values, boolean inTable) {
+    @Nullable Object[] written = new Object[names.length];
+    for (int at = 0; at < names.length; at++) {
+      written[at] = asWritten(names[at], values.get(columns.get(at).getIndex()), inTable);
+    }
+    return expected.flat(new Object2ObjectArrayMap<>(names, written));
   }
 
-  private void run(Program plan, TrueEvents seed, Consumer<List<@Nullable Object>> rows)
+  void run(Program plan, TrueEvents seed, Consumer<List<@Nullable Object>> rows)
       throws SQLException {
     on(seed, () -> plan.run(seed.newShelf(), rows));
   }
@@ -389,20 +386,14 @@ public final class Query {
   }
 
   private @Nullable Object asWritten(String column, @Nullable Object value, boolean inTable) {
-    boolean json = output.wire().format() == Wire.Format.JSON && !inTable;
-    if (value instanceof List<?> items) {
-      return items.stream()
-          .<@Nullable Object>map(item -> asWritten(column, item, inTable))
-          .toList();
-    }
-    if (value instanceof Map<?, ?> entries) {
-      Map<Object, @Nullable Object> written = new HashMap<>();
-      entries.forEach((key, item) -> written.put(key, asWritten(column, item, inTable)));
-      return written;
+    // These come first, as the JVM is slow to find that a class lacks an interface.
+    if (value instanceof Long || value instanceof BigDecimal || value instanceof Integer) {
+      return value;
     }
     if (value instanceof String text) {
       return text.equals(declared.nullTexts().get(column)) ? null : text;
     }
+    boolean json = output.wire().format() == Wire.Format.JSON && !inTable;
     if (value instanceof Float single && declared.typeInSink(column).equals("DOUBLE")) {
       return asWritten(column, single.doubleValue(), inTable);
     }
@@ -417,6 +408,16 @@ public final class Query {
       return json
           ? SQL_TIME.format(release.knowsDigitsOfTime() ? time : time.withNano(0))
           : time.getLong(ChronoField.MILLI_OF_DAY);
+    }
+    if (value instanceof List<?> items) {
+      return items.stream()
+          .<@Nullable Object>map(item -> asWritten(column, item, inTable))
+          .toList();
+    }
+    if (value instanceof Map<?, ?> entries) {
+      Map<Object, @Nullable Object> written = new HashMap<>();
+      entries.forEach((key, item) -> written.put(key, asWritten(column, item, inTable)));
+      return written;
     }
     // JSON has no NaN, and no infinity.
     return json && value instanceof Number number && !Double.isFinite(number.doubleValue())

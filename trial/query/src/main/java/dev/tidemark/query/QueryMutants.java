@@ -114,7 +114,8 @@ public final class QueryMutants implements Mutants {
       try {
         for (String output : queries.keySet()) {
           // The job gets these events too, so no query may fail on them.
-          Rows right = rowsOf(output, queryOf(output).program, events);
+          List<List<@Nullable Object>> values = valuesOf(output, queryOf(output).program, events);
+          Rows right = rowsOf(output, values);
           if (right.lacksAKey() && !scene.nulled().isEmpty()) {
             // A sink refuses such a row, and so no right job could pass.
             return new BitSet();
@@ -123,14 +124,20 @@ public final class QueryMutants implements Mutants {
               asked.stream().filter(each -> mutants.get(each).output.equals(output)).toArray();
           Rows reversed = null;
           for (int mutant : own) {
-            Rows wrong = rowsOrNone(mutants.get(mutant), events, right);
-            if (wrong == null) {
+            List<List<@Nullable Object>> theirs = valuesOrNone(mutants.get(mutant), events, values);
+            if (theirs == null) {
               told.set(mutant);
-            } else if (wrong.differFrom(right, right)) {
+              continue;
+            } else if (theirs.equals(values)) {
+              continue;
+            }
+            Rows wrong = rowsOf(output, theirs);
+            if (wrong.differFrom(right, right)) {
               reversed =
                   reversed != null
                       ? reversed
-                      : rowsOf(output, queryOf(output).program, events.reversed());
+                      : rowsOf(
+                          output, valuesOf(output, queryOf(output).program, events.reversed()));
               told.set(mutant, wrong.differFrom(right, reversed));
             }
           }
@@ -143,18 +150,37 @@ public final class QueryMutants implements Mutants {
   }
 
   /** It is null if the mutant throws, as a job with its mistake would. */
-  private @Nullable Rows rowsOrNone(Mutant mutant, TrueEvents events, Rows ifTooMany) {
+  private @Nullable List<List<@Nullable Object>> valuesOrNone(
+      Mutant mutant, TrueEvents events, List<List<@Nullable Object>> ifTooMany) {
     try {
-      return rowsOf(mutant.output, mutant.program, events);
+      return valuesOf(mutant.output, mutant.program, events);
     } catch (SQLException thrown) {
       return thrown.getCause() instanceof Rows.TooMany ? ifTooMany : null;
     }
   }
 
-  private Rows rowsOf(String output, Program program, TrueEvents events) throws SQLException {
+  private List<List<@Nullable Object>> valuesOf(String output, Program program, TrueEvents events)
+      throws SQLException {
+    List<List<@Nullable Object>> all = new ArrayList<>();
+    queryOf(output)
+        .run(
+            program,
+            events,
+            values -> {
+              Rows.requireRoomAfter(all.size());
+              all.add(values);
+            });
+    return all;
+  }
+
+  private Rows rowsOf(String output, List<List<@Nullable Object>> values) throws SQLException {
     Query query = queryOf(output);
     Rows rows = new Rows(query.output());
-    query.run(program, events, spec.pipeline().hasTable(output), rows::add);
+    try {
+      values.forEach(row -> rows.add(query.flat(row, spec.pipeline().hasTable(output))));
+    } catch (RuntimeException unwritable) {
+      throw new SQLException(unwritable);
+    }
     return rows;
   }
 

@@ -13,6 +13,7 @@ import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.core.TableScan;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -44,24 +45,32 @@ final class Groups {
 
   private final @Nullable Key leadOfResults;
 
-  private Groups(Aggregate step, ImmutableBitSet columns, Steps steps) {
-    isOneGroup = columns.isEmpty();
-    measures =
+  /**
+   * @param leading the place in the key of the column that leads, or -1
+   */
+  private Groups(List<Integer> sources, List<Measure> measures, int leading) {
+    this.sources = sources;
+    this.measures = measures;
+    isOneGroup = sources.stream().allMatch(column -> column < 0);
+    leadOfRows = leading < 0 ? null : new Key(List.of(sources.get(leading)));
+    leadOfResults = leading < 0 ? null : new Key(List.of(leading));
+  }
+
+  private static Groups by(ImmutableBitSet columns, Aggregate step, Steps steps) {
+    List<Measure> measures =
         step.getAggCallList().stream()
             .map(call -> measureOf(call, columns, step, steps).where(call.filterArg))
             .toList();
-    sources =
+    List<Integer> sources =
         step.getGroupSet().asList().stream()
             .map(column -> columns.get(column) ? column : -1)
             .toList();
     int leading =
-        IntStream.range(0, sources.size())
-            .filter(at -> sources.get(at) >= 0)
-            .filter(at -> measures.isEmpty() && isAnInputsKey(step.getInput(), sources.get(at)))
+        IntStream.range(0, measures.isEmpty() ? sources.size() : 0)
+            .filter(at -> sources.get(at) >= 0 && isAnInputsKey(step.getInput(), sources.get(at)))
             .findFirst()
             .orElse(-1);
-    leadOfRows = leading < 0 ? null : new Key(List.of(sources.get(leading)));
-    leadOfResults = leading < 0 ? null : new Key(List.of(leading));
+    return new Groups(sources, measures, leading);
   }
 
   private static boolean isAnInputsKey(RelNode step, int column) {
@@ -80,9 +89,30 @@ final class Groups {
   static Rows of(Aggregate step, Steps steps) {
     Rows rows =
         counted(step, steps.of(step.getInput(), ImmutableBitSet.of(RelOptUtil.getAllFields(step))));
-    List<Groups> sets =
-        step.getGroupSets().stream().map(set -> new Groups(step, set, steps)).toList();
+    if (gainsByParts(step)) {
+      Parts parts = new Parts(step.getGroupSet().asList(), step.getAggCallList(), false);
+      Groups wholes =
+          new Groups(ImmutableBitSet.range(step.getGroupCount()).asList(), parts.wholes(), -1);
+      return (shelf, out) -> wholes.total(parts.of(rows, 2), shelf, out);
+    }
+    List<Groups> sets = step.getGroupSets().stream().map(set -> by(set, step, steps)).toList();
     return (shelf, out) -> sets.forEach(set -> set.total(rows, shelf, out));
+  }
+
+  /**
+   * The rows of a group mostly come close together, so far fewer of its parts have to wait than of
+   * its rows. A sum of doubles would then depend on where the parts end.
+   */
+  private static boolean gainsByParts(Aggregate step) {
+    return step.getGroupType() == Aggregate.Group.SIMPLE
+        && step.getGroupCount() > 0
+        && !step.getAggCallList().isEmpty()
+        && step.getAggCallList().stream()
+            .allMatch(
+                call ->
+                    Parts.suit(call)
+                        && !call.isDistinct()
+                        && !SqlTypeUtil.isApproximateNumeric(call.getType()));
   }
 
   /** The step's input, which pays for its distinct totals. */
@@ -141,7 +171,7 @@ final class Groups {
       this.shelf = shelf;
       this.depth = depth;
       groups = empty;
-      mostOnTheHeap = shelf.mostRows / (1 + measures.size() / 4);
+      mostOnTheHeap = groups.mostOn(shelf);
     }
 
     void add(@Nullable Object[] row) {

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * go to buckets first.
  */
 final class HashJoin implements Rows {
+  /** The right rows and their values may be so many, for each row that the heap may hold. */
+  private static final long OBJECTS_PER_ROW = 10;
+
   private final JoinTerms terms;
   private final Rows left;
   private final Rows right;
@@ -38,7 +41,7 @@ final class HashJoin implements Rows {
     private final RowSink out;
     private final KeyMap<Partners> byKey = new KeyMap<>(rightKey);
     private @Nullable Buckets spilled;
-    private int held;
+    private long heldObjects;
 
     Pass(Shelf shelf, int depth, RowSink out) {
       this.shelf = shelf;
@@ -83,7 +86,12 @@ final class HashJoin implements Rows {
         byKey.putMissed(row, own);
       }
       own.rows.add(row);
-      if (++held > shelf.mostRows && byKey.size() > 1 && depth < Buckets.MOST_DEPTH) {
+      for (Object value : row) {
+        heldObjects += value == null ? 0 : 1;
+      }
+      if (++heldObjects > OBJECTS_PER_ROW * shelf.mostRows
+          && byKey.size() > 1
+          && depth < Buckets.MOST_DEPTH) {
         Buckets buckets = new Buckets(shelf, rightKey, depth);
         byKey.drain((first, partners) -> partners.rows.forEach(buckets::accept));
         spilled = buckets;

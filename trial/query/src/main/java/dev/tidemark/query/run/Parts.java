@@ -41,9 +41,25 @@ final class Parts {
         && (EXTREMES.contains(kind) || COUNTS.contains(kind) || SUMS.contains(kind));
   }
 
-  /** Its results are the parts. */
-  Tally newTally() {
-    return new Tally(key, ofRows);
+  /**
+   * The parts of some rows. A key has several if its rows lie far apart.
+   *
+   * @param share it holds so many times fewer groups than the heap may
+   */
+  Rows of(Rows rows, int share) {
+    return (shelf, out) -> {
+      Tally open = new Tally(key, ofRows);
+      int most = open.mostOn(shelf) / share;
+      rows.forEach(
+          shelf,
+          row -> {
+            open.add(row, true);
+            if (open.size() > most) {
+              open.drainResults(out);
+            }
+          });
+      open.drainResults(out);
+    };
   }
 
   int width() {

@@ -121,16 +121,7 @@ final class SlicedGroups implements Rows {
             out.accept(placed);
           }
         };
-    Tally open = parts.newTally();
-    rows.forEach(
-        shelf,
-        row -> {
-          open.add(row, true);
-          if (open.size() > shelf.mostRows / ROWS_PER_OPEN_PART) {
-            open.drainResults(inStretches);
-          }
-        });
-    open.drainResults(inStretches);
+    parts.of(rows, ROWS_PER_OPEN_PART).forEach(shelf, inStretches);
   }
 
   /** Gives the windows of one key that start in one stretch. */

@@ -36,6 +36,11 @@ final class Tally {
     return groups.size();
   }
 
+  /** How many groups of its kind a step may hold. */
+  int mostOn(Shelf shelf) {
+    return shelf.mostRows / (1 + measures.length / 4);
+  }
+
   /** How many values of their rows the totals hold. */
   long heldValues() {
     return heldValues;

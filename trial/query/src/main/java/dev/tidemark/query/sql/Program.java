@@ -154,25 +154,36 @@ public final class Program {
    * query fails on its tables' rows, as by dividing by zero.
    */
   public void run(Shelf shelf, Consumer<List<@Nullable Object>> out) {
+    int[] converted =
+        columns.stream()
+            .filter(column -> isHeldOtherwise(column.getType()))
+            .mapToInt(RelDataTypeField::getIndex)
+            .toArray();
     rows.forEach(
         shelf,
         held -> {
-          List<@Nullable Object> row = new ArrayList<>(held.length);
-          for (RelDataTypeField column : columns) {
-            row.add(value(held[column.getIndex()], column.getType()));
+          @Nullable Object[] row = Arrays.copyOf(held, columns.size());
+          for (int column : converted) {
+            row[column] = value(held[column], columns.get(column).getType());
           }
-          out.accept(row);
+          out.accept(Arrays.asList(row));
         });
+  }
+
+  private static boolean isHeldOtherwise(RelDataType type) {
+    return type.getComponentType() != null
+        || type.getKeyType() != null
+        || SqlTypeName.DATETIME_TYPES.contains(type.getSqlTypeName());
   }
 
   private static @Nullable Object value(@Nullable Object held, RelDataType declared) {
     RelDataType item = declared.getComponentType();
-    if (held instanceof List<?> items && item != null) {
+    if (item != null && held instanceof List<?> items) {
       return items.stream().<@Nullable Object>map(each -> value(each, item)).toList();
     }
     RelDataType key = declared.getKeyType();
     RelDataType mapped = declared.getValueType();
-    if (held instanceof Map<?, ?> entries && key != null && mapped != null) {
+    if (key != null && mapped != null && held instanceof Map<?, ?> entries) {
       Map<@Nullable Object, @Nullable Object> all = new HashMap<>();
       entries.forEach((name, each) -> all.put(value(name, key), value(each, mapped)));
       return all;

@@ -66,6 +66,15 @@ public final class Rows {
     this.output = output;
   }
 
+  /**
+   * @throws TooMany if an output may have no more than so many
+   */
+  public static void requireRoomAfter(int rows) {
+    if (rows == MOST) {
+      throw new TooMany();
+    }
+  }
+
   /** Whether some row that was added by its fields' names has a null in the output's key. */
   public boolean lacksAKey() {
     return lacksAKey;
@@ -79,9 +88,7 @@ public final class Rows {
 
   /** Takes values, or the entries of a map. */
   void add(List<?> values) {
-    if (given.size() == MOST) {
-      throw new TooMany();
-    }
+    requireRoomAfter(given.size());
     long exact = 0;
     List<Cell> numbers = new ArrayList<>(0);
     for (int place = 0; place < values.size(); place++) {
