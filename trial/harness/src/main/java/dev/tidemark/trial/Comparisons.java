@@ -144,15 +144,18 @@ final class Comparisons implements Comparison.Runs {
       return queried;
     }
     // Only executions show what a change of the machine's clocks does.
-    if (executor.clockChange(own.plan(), plainMachine()).isEmpty()
-        && executor.ownQueries.clear(spec, rows, this::trueEvents, texts)) {
+    ClockChange change =
+        executor.clockChange(own.plan(), plainMachine()).filter(this::mayMoveTimes).orElse(null);
+    if (change == null && executor.ownQueries.clear(spec, rows, this::trueEvents, texts)) {
       return queried;
     }
     long pace = nextPace();
     Observed baseline = calm(own.plan(), spec.pipeline(), own.input(), pace);
     Comparison.Result result =
         queried.and(new Comparison(spec, rows, baseline, this).judge(queried.wrongOutputs()));
-    return result.and(new Comparison.Result(movedTimes(baseline, pace), null));
+    return change == null
+        ? result
+        : result.and(new Comparison.Result(movedTimes(own, baseline, change, pace), null));
   }
 
   /**
@@ -179,30 +182,37 @@ final class Comparisons implements Comparison.Runs {
     }
   }
 
-  /** See {@link MovedTimes}. */
-  private List<Finding> movedTimes(Observed baseline, long pace) {
-    ClockChange change = executor.clockChange(own.plan(), plainMachine()).orElse(null);
-    if (change == null) {
-      return List.of();
+  /** A large trial first asks fewer events. If those show anything, all of its own must too. */
+  private boolean mayMoveTimes(ClockChange change) {
+    Plan plan = own.plan().trimmedFor(executor.commit.spec());
+    if (plan.equals(own.plan())) {
+      return true;
     }
-    Observed before = calmIn(change.before(), pace);
-    Observed after = calmIn(change.after(), pace);
+    Setup fewer = executor.setupOf(plan);
+    Observed changing = calmIn(plainMachine().zone(), fewer, own.pace());
+    return changing == null || !movedTimes(fewer, changing, change, own.pace()).isEmpty();
+  }
+
+  /** See {@link MovedTimes}. */
+  private List<Finding> movedTimes(Setup setup, Observed changing, ClockChange change, long pace) {
+    Observed before = calmIn(change.before(), setup, pace);
+    Observed after = calmIn(change.after(), setup, pace);
     return before == null || after == null
         ? List.of()
-        : MovedTimes.in(spec, baseline, before, after);
+        : MovedTimes.in(setup.spec(), changing, before, after);
   }
 
   /** Null if the job does not run in that zone. */
-  private @Nullable Observed calmIn(TimeZone zone, long pace) {
+  private @Nullable Observed calmIn(TimeZone zone, Setup setup, long pace) {
     executor.commit.sandbox().use(Machines.inZone(plainMachine(), zone));
-    return again(own.plan(), spec.pipeline(), List.of(), withoutAborts(own.input()), pace).rows;
+    return again(setup.plan(), setup.spec(), List.of(), withoutAborts(setup.input()), pace).rows;
   }
 
   /** Null if the job does not run to its end on these events alone. */
   private @Nullable Observed calmOn(List<Long> ids) {
     executor.commit.sandbox().use(plainMachine());
     Function<ClassLoader, Scenario> few = withoutAborts(executor.inputOf(own.plan(), ids));
-    return again(own.plan(), spec.pipeline(), List.of(), few, nextPace()).rows;
+    return again(own.plan(), spec, List.of(), few, nextPace()).rows;
   }
 
   private MachineSetup plainMachine() {
@@ -293,13 +303,13 @@ final class Comparisons implements Comparison.Runs {
   @Override
   public @Nullable Observed withTheSameFaults() {
     executor.commit.sandbox().use(executor.on(own.plan(), Machines.of(spec, own.pace())));
-    return again(own.plan(), spec.pipeline(), faulty.seen.planned(), own.input(), nextPace()).rows;
+    return again(own.plan(), spec, faulty.seen.planned(), own.input(), nextPace()).rows;
   }
 
   private Observed calm(
       Plan plan, PipelineSpec pipeline, Function<ClassLoader, Scenario> input, long pace) {
     executor.commit.sandbox().use(plainMachine());
-    Run run = again(plan, pipeline, List.of(), withoutAborts(input), pace);
+    Run run = again(plan, spec.withPipeline(pipeline), List.of(), withoutAborts(input), pace);
     if (run.rows == null) {
       Verdict verdict = run.seen.verdict();
       throw new Unfinished(
@@ -318,13 +328,8 @@ final class Comparisons implements Comparison.Runs {
   }
 
   private Run again(
-      Plan plan,
-      PipelineSpec pipeline,
-      List<Fault> faults,
-      Function<ClassLoader, Scenario> input,
-      long pace) {
-    Spec other =
-        spec.withPipeline(pipeline).withFaults(spec.faults().only(faults, spec.faults().exclude()));
+      Plan plan, Spec used, List<Fault> faults, Function<ClassLoader, Scenario> input, long pace) {
+    Spec other = used.withFaults(used.faults().only(faults, used.faults().exclude()));
     Run run =
         execute(new Setup(plan.with(Plan.Twist.ASIDE), other, pace, input), Recording.NOTHING);
     Verdict verdict = run.seen.verdict();

@@ -62,12 +62,16 @@ final class Executor implements Trial.Executions {
 
   @Override
   public Observations of(Plan plan, Recording shown) {
-    Spec spec = plan.appliedTo(commit.spec());
+    Execution.Setup setup = setupOf(plan);
+    Spec spec = setup.spec();
     commit.sandbox().use(on(plan, Machines.of(spec, seed)));
-    Execution.Setup setup = new Execution.Setup(plan, spec, seed, inputOf(plan));
     return spec.contract().basis() == Contract.Basis.FAULT_FREE
         ? Comparisons.observe(this, setup, shown)
         : execute(setup, shown, judgeOf(spec, shown));
+  }
+
+  Execution.Setup setupOf(Plan plan) {
+    return new Execution.Setup(plan, plan.appliedTo(commit.spec()), seed, inputOf(plan));
   }
 
   /** The machine as the plan has it. */

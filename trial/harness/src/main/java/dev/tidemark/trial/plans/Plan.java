@@ -108,7 +108,7 @@ public record Plan(
   }
 
   /** The same plan, unless the spec is large enough for fewer events to matter. */
-  Plan trimmedFor(Spec own) {
+  public Plan trimmedFor(Spec own) {
     Plan trimmed = with(Twist.TRIMMED);
     return trimmed.eventsUnder(own) < eventsUnder(own) ? trimmed : this;
   }
