@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record LongerSpans(
     Spec spec, Rehearsal rehearsal, History history, Function<Plan, End> overOneSpan) {
-  private static final int MOST_SPANS = 1;
+  private static final int MOST_SPANS = 3;
   private static final int SEEDS_PER_QUIET_KEYS = 4;
 
   /** A time to live is tried as a timer of so many spans would be, for even busy keys to pause. */
@@ -196,7 +196,7 @@ public record LongerSpans(
     // Factors reckon with the repeats of all of the spec's events.
     double share = Math.min(1, (double) plan.eventsUnder(spec) / spec.workload().events());
     long repeats = (long) (seen.sightings().timersLeft().repeats() / share);
-    long next = factors().after(factor, Math.max(seen.leftMillis(), 170 * spec.workload().spanMillis()), repeats);
+    long next = factors().after(factor, seen.leftMillis(), repeats);
     return next == factor ? Optional.empty() : sizes().added(Plan.FIRST.overSpanTimes(next));
   }
 

@@ -23,7 +23,8 @@ import java.util.function.Function;
 record Sizes(Spec spec, History history, Function<Plan, End> judge) {
   /** For an execution beside the seed's own. Where fewer events leave a doubt, all decide. */
   Optional<End> added(Plan plan) {
-    return fitting(plan);
+    return fitting(plan.trimmedFor(spec))
+        .flatMap(end -> leavesADoubt(end) ? fitting(plan) : Optional.of(end));
   }
 
   /** With all of the plan's events, or as many as fit. */
@@ -62,6 +63,10 @@ record Sizes(Spec spec, History history, Function<Plan, End> judge) {
     boolean mayStarve = !plan.has(SPARSE) && spec.contract().basis() == Contract.Basis.FAULT_FREE;
     return Optional.of(plan.with(SPARSE, FEW_EVENTS))
         .filter(few -> !mayStarve && !few.appliedTo(spec).equals(plan.appliedTo(spec)));
+  }
+
+  private static boolean leavesADoubt(End end) {
+    return end.verdict().outcome() == Outcome.INCONCLUSIVE && end.verdict().ending().ranToEnd();
   }
 
   private static boolean isOutOfBudget(End end) {
