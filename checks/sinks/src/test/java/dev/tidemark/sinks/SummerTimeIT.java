@@ -21,6 +21,14 @@ class SummerTimeIT {
   }
 
   @Test
+  void aTrialThatFirstAsksFewerEventsFindsItToo() {
+    Verdict verdict = run("Europe/Berlin", "time=utc-through-the-machine", 400_000);
+
+    assertThat(verdict.outcome()).as("%s", verdict).isEqualTo(Outcome.FAIL);
+    assertThat(verdict.findings().get(0).message()).contains("at a fixed offset");
+  }
+
+  @Test
   void theSameJobPassesInUtc() {
     Job.assertPass(run("UTC", "time=utc-through-the-machine"));
   }
@@ -36,10 +44,15 @@ class SummerTimeIT {
   }
 
   private static Verdict run(String zone, String time) {
+    return run(zone, time, 1_000);
+  }
+
+  private static Verdict run(String zone, String time, long events) {
     try (Job job =
         Job.open(
             "local-times",
             time,
+            "workload.events=" + events,
             "pipeline.environment.TZ=" + zone,
             "workload.edges.skipped-hour=always",
             "faults.search=none")) {
