@@ -29,9 +29,9 @@ import org.apache.flink.streaming.api.operators.TimerSerializer;
 public final class HeapInternals {
   private HeapInternals() {}
 
-  /** Those of the keys, and of the namespaces and values of all states and timers, even unused. */
+  /** Those of the namespaces and values of all states and timers, even unused. */
   public static List<TypeSerializer<?>> serializersOf(AbstractKeyedStateBackend<?> heap) {
-    List<TypeSerializer<?>> all = new ArrayList<>(List.of(heap.getKeySerializer()));
+    List<TypeSerializer<?>> all = new ArrayList<>();
     Map<String, StateTable<?, ?, ?>> tables = get(heap, "registeredKVStates");
     for (StateTable<?, ?, ?> table : tables.values()) {
       all.add(table.getNamespaceSerializer());

@@ -9,6 +9,7 @@ import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.metrics.Counter;
 import org.apache.flink.metrics.SimpleCounter;
 import org.apache.flink.runtime.io.network.api.writer.RecordWriter;
+import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.CountingOutput;
 import org.apache.flink.streaming.api.operators.Output;
 import org.apache.flink.streaming.runtime.io.RecordWriterOutput;
@@ -46,8 +47,15 @@ public record OutputTree(Counter recordsOut, List<Branch> branches) {
 
   private static final String TASKS = OperatorChain.class.getPackageName() + ".";
 
+  /** Flink 2 puts it behind SQL's interval join. It passes records on as they are. */
+  private static final String DELAYS_WATERMARKS =
+      AbstractStreamOperator.class.getName() + "$OutputAdjustment$DelayedOutputAdjustment$1";
+
   /** Empty if some output is of a class that is not known here. */
   public static Optional<OutputTree> of(Output<?> root) {
+    if (root.getClass().getName().equals(DELAYS_WATERMARKS)) {
+      return of(get(root, "val$out"));
+    }
     boolean counts = root.getClass() == CountingOutput.class;
     Object top = counts ? get(root, "output") : root;
     boolean copiesRecords = is(top, "CopyingBroadcastingOutputCollector");

@@ -1,5 +1,6 @@
 package dev.tidemark.flink.storage;
 
+import dev.tidemark.flink.internals.TableInternals;
 import dev.tidemark.flink.lineage.CellSerializer;
 import dev.tidemark.sim.spi.EngineFailure;
 import java.util.Objects;
@@ -28,6 +29,11 @@ public final class DeferredSnapshot extends LocalSnapshot {
   DeferredSnapshot(KeyGroupRange range, Callable<KeyedStateHandle> writing) {
     super(range);
     this.writing = writing;
+  }
+
+  /** SQL changes the rows that are its values, but never one that is a key. */
+  static boolean arePlainKeys(TypeSerializer<?> keys) {
+    return isPlain(keys) || TableInternals.isRowSerializer(keys);
   }
 
   /** Whether Flink's own code writes these values, which nobody can change. */

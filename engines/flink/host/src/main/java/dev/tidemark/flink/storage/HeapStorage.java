@@ -135,6 +135,7 @@ public final class HeapStorage<K> implements Storage<K> {
       throws Exception {
     if (heap.numKeyValueStateEntries() < DeferredSnapshot.FEWEST_ENTRIES
         || tables.stream().anyMatch(table -> table.hasHeldANull)
+        || !DeferredSnapshot.arePlainKeys(heap.getKeySerializer())
         || !HeapInternals.serializersOf(heap).stream().allMatch(DeferredSnapshot::isPlain)) {
       return heap.snapshot(checkpoint, timestamp, pagedStreams(), options);
     }

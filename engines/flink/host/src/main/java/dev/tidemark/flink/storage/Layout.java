@@ -1,5 +1,6 @@
 package dev.tidemark.flink.storage;
 
+import dev.tidemark.flink.internals.TableInternals;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,10 +29,11 @@ record Layout(Format keyFormat, int keyGroups, List<Column> tables, List<Column>
    * deduplication would. They then hold no object of the job's.
    */
   boolean isPlain(SlotArray slots) {
-    return ((Object) keys() instanceof StringSerializer
-            || NumberKind.writtenBy(keys()) == NumberKind.LONG)
-        && !tables.isEmpty()
-        && slots.holdOnlyNumbers(tables.get(0).numberKind());
+    return !tables.isEmpty()
+        && slots.holdOnlyNumbers(tables.get(0).numberKind())
+        && ((Object) keys() instanceof StringSerializer
+            || NumberKind.writtenBy(keys()) == NumberKind.LONG
+            || (TableInternals.isRowSerializer(keys()) && slots.haveKeysThatPack()));
   }
 
   void write(DataOutputView out) throws IOException {

@@ -100,7 +100,7 @@ final class Pane extends SlotArray {
     for (int slot = 0; slot < used && refsPerSlot > 0; slot++) {
       refs[slot * refsPerSlot] = saved.refs[slot * refsPerSlot];
     }
-    texts = saved.texts;
+    packed = saved.packed;
     makeIndex();
   }
 
@@ -151,23 +151,23 @@ final class Pane extends SlotArray {
     beforeChange(slot);
     words[slot * width + KEY] = keyBits;
     if (key != null || refsPerSlot > 0) {
-      setRef(slot, 0, slot >= MANY_KEYS && key instanceof String text ? stored(slot, text) : key);
+      setRef(slot, 0, slot >= MANY_KEYS && key != null && PackedKeys.takes(key) ? stored(slot, key) : key);
     }
     KeyIndex.add(index, this, slot);
     return slot;
   }
 
-  /** What stands for a key. The texts only grow, so they take only a slot's first. */
-  private Object stored(int slot, String key) {
+  /** What stands for a key. The packed keys only grow, so they take only a slot's first. */
+  private Object stored(int slot, Object key) {
     if (slot < used - 1) {
       return key;
     }
-    if (texts == null) {
-      texts = new KeyTexts();
+    if (packed == null) {
+      packed = new PackedKeys(key);
     }
-    long place = texts.add(key);
-    setExtra(slot, TEXT_AT, place);
-    return place == KeyTexts.UNFIT ? key : texts;
+    long place = packed.add(key);
+    setExtra(slot, PACKED_AT, place);
+    return place == PackedKeys.UNFIT ? key : packed;
   }
 
   private static int grown(int capacity) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * and, from when some slot needs one, these extras:
  *        USED_AT  when that value was last used, if it has a time to live
  *        MARK_AT  its mark's timestamp
- *        TEXT_AT  where the key lies, if the texts stand in its place among the refs
+ *        PACKED_AT where the key lies, if the packed keys stand in its place among the refs
  *        TIMER_AT the time of the slot's own timer
  *        START_AT where its window starts, among {@link Sessions}
  * refs   the key unless it is in the words, then each table's cell
@@ -39,7 +39,7 @@ class SlotArray {
 
   static final int USED_AT = 0;
   static final int MARK_AT = 1;
-  static final int TEXT_AT = 2;
+  static final int PACKED_AT = 2;
   static final int TIMER_AT = 3;
   static final int START_AT = 4;
   static final int PLACE_BITS = 4;
@@ -64,7 +64,7 @@ class SlotArray {
 
   @Nullable Object[] refs = NO_REFS;
   int refsPerSlot;
-  @Nullable KeyTexts texts;
+  @Nullable PackedKeys packed;
 
   /** The slots from here on have never held anything. Some before may be empty. */
   int used;
@@ -92,7 +92,7 @@ class SlotArray {
     same.places = places;
     same.ownQueue = ownQueue;
     same.refs = refs;
-    same.texts = texts;
+    same.packed = packed;
     same.refsPerSlot = refsPerSlot;
     same.used = used;
     same.firstTime = firstTime;
@@ -107,7 +107,7 @@ class SlotArray {
     SlotArray numbers = share();
     numbers.refs = NO_REFS;
     numbers.refsPerSlot = 0;
-    numbers.texts = null;
+    numbers.packed = null;
     return numbers;
   }
 
@@ -118,6 +118,17 @@ class SlotArray {
       unlike |= (flags(slot) & ~(NumberKind.MARKED << KIND_SHIFT)) ^ kind << KIND_SHIFT;
     }
     return kind != NumberKind.NONE && unlike == 0 && !Sessions.areIn(this);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  final boolean haveKeysThatPack() {
+    for (int slot = 0; slot < used; slot++) {
+      Object key = refsPerSlot == 0 ? null : refs[slot * refsPerSlot];
+      if (key == null || (key != packed && !PackedKeys.takes(key))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Zero if the slot is empty. */
@@ -141,7 +152,7 @@ class SlotArray {
   @SuppressWarnings("ReferenceEquality")
   final @Nullable Object keyObject(int slot) {
     Object key = refsPerSlot == 0 ? null : refs[slot * refsPerSlot];
-    return texts != null && key == texts ? texts.get(extra(slot, TEXT_AT)) : key;
+    return packed != null && key == packed ? packed.get(extra(slot, PACKED_AT)) : key;
   }
 
   final Object key(int slot) {
