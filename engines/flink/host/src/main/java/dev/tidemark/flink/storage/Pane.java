@@ -60,10 +60,6 @@ final class Pane extends SlotArray {
     return index.length > 0;
   }
 
-  boolean isLarge() {
-    return used >= 64 && used < MANY_KEYS;
-  }
-
   boolean isDropped() {
     return dropped;
   }

@@ -23,10 +23,6 @@ final class Panes {
     return size == 0;
   }
 
-  int size() {
-    return size;
-  }
-
   @Nullable Pane get(Object namespace) {
     int hash = hashOf(namespace);
     for (int at = home(hash); hashes[at] != FREE; at = after(at)) {

@@ -28,7 +28,6 @@ final class Slots {
 
   private final Panes panes = new Panes();
   private final ReadAhead readAhead = new ReadAhead();
-  private final KeyInstances instances = new KeyInstances();
   private final boolean longKeys;
   private final boolean immutableKeys;
 
@@ -37,9 +36,6 @@ final class Slots {
 
   /** Null if the bits are the key. */
   private @Nullable Object key;
-
-  /** Whether the key is an instance that some slot holds. */
-  private boolean keyIsHeld;
 
   private @Nullable Object vouchedFor;
   private boolean keepsSessions;
@@ -73,7 +69,6 @@ final class Slots {
       key = current;
       keyBits = NOT_HASHED;
     }
-    keyIsHeld = false;
     slot = NOT_LOOKED_UP;
     routeLength = 0;
   }
@@ -99,7 +94,6 @@ final class Slots {
   void expect(Pane known, int knownSlot) {
     pane = known;
     slot = knownSlot;
-    keyIsHeld = true;
     if (immutableKeys && !Sessions.areIn(known)) {
       keyBits = known.keyBits(knownSlot);
     }
@@ -188,10 +182,9 @@ final class Slots {
   @SuppressWarnings("ReferenceEquality")
   private void lookUp() {
     slot = pane.find(keyBits(), key, 0);
-    if (slot != ABSENT && immutableKeys && !keyIsHeld && key != null) {
+    if (slot != ABSENT && key instanceof String) {
       // The key's next slots then share one instance, and compare without reading it.
       key = pane.keyObject(slot);
-      keyIsHeld = true;
     }
     if (routeLength < route.length && pane.hasIndex()) {
       if (route[routeLength] != pane) {
@@ -226,10 +219,6 @@ final class Slots {
       slot = pane.add(Sessions.bitsOf(keyBits, window), keyObject());
       pane.setExtra(slot, SlotArray.START_AT, window.getStart());
     } else {
-      if (immutableKeys && !keyIsHeld && key != null && panes.size() > 1 && pane.isLarge()) {
-        key = instances.like(key, Long.hashCode(keyBits));
-        keyIsHeld = true;
-      }
       slot = pane.add(keyBits, key);
     }
     return slot;
