@@ -27,6 +27,10 @@ import org.apache.flink.runtime.state.ttl.TtlStateFactory.TtlSerializer;
 import org.apache.flink.runtime.state.ttl.TtlValue;
 import org.apache.flink.util.SimpleUserCodeClassLoader;
 import org.apache.flink.util.concurrent.FutureUtils;
+import org.apache.flink.table.data.GenericRowData;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.runtime.typeutils.RowDataSerializer;
+import org.apache.flink.table.types.logical.BigIntType;
 import org.junit.jupiter.api.Test;
 
 class DeferredSnapshotTest {
@@ -82,6 +86,28 @@ class DeferredSnapshotTest {
     assertThatThrownBy(() -> snapshot(storage)).hasRootCauseInstanceOf(NullPointerException.class);
   }
 
+  @Test
+  void sqlsIdsAreWrittenOnlyForARestore() throws Exception {
+    RowDataSerializer keys = new RowDataSerializer(new BigIntType());
+    HeapStorage<RowData> storage = open(keys, List.of());
+    Table<Integer, Long> table = table(storage, "numbers", LongSerializer.INSTANCE);
+    for (long id = 0; id < KEYS; id++) {
+      storage.setKey(keys.toBinaryRow(GenericRowData.of(id)).copy());
+      table.put(0, new Cell<>(id));
+    }
+    KeyedStateHandle taken = snapshot(storage);
+    table.remove(0);
+
+    HeapStorage<RowData> restored = open(keys, List.of(taken.getIntersection(ALL)));
+
+    assertThat(taken).isInstanceOf(DeferredSnapshot.class);
+    Table<Integer, Long> numbers = table(restored, "numbers", LongSerializer.INSTANCE);
+    for (long id = 0; id < KEYS; id++) {
+      restored.setKey(keys.toBinaryRow(GenericRowData.of(id)).copy());
+      assertThat(numbers.get(0).value).isEqualTo(id);
+    }
+  }
+
   private static HeapStorage<Integer> filled() throws Exception {
     HeapStorage<Integer> storage = open(List.of());
     Table<Integer, Long> table = table(storage, "numbers", LongSerializer.INSTANCE);
@@ -93,17 +119,22 @@ class DeferredSnapshotTest {
   }
 
   private static <V> Table<Integer, V> table(
-      HeapStorage<Integer> storage, String name, TypeSerializer<V> values) throws Exception {
+      HeapStorage<?> storage, String name, TypeSerializer<V> values) throws Exception {
     return storage.table(name, IntSerializer.INSTANCE, new CellSerializer<>(values));
   }
 
-  private static KeyedStateHandle snapshot(HeapStorage<Integer> storage) throws Exception {
+  private static KeyedStateHandle snapshot(HeapStorage<?> storage) throws Exception {
     var options = CheckpointOptions.forCheckpointWithDefaultLocation();
     return FutureUtils.runIfNotDoneAndGet(storage.snapshot(1, 0, null, options))
         .getJobManagerOwnedSnapshot();
   }
 
   private static HeapStorage<Integer> open(List<KeyedStateHandle> restored) throws Exception {
+    return open(IntSerializer.INSTANCE, restored);
+  }
+
+  private static <K> HeapStorage<K> open(TypeSerializer<K> keys, List<KeyedStateHandle> restored)
+      throws Exception {
     var recovery =
         Map.of("createLocalRecoveryConfig", LocalRecoveryConfig.BACKUP_AND_RECOVERY_DISABLED);
     var task =
@@ -119,7 +150,7 @@ class DeferredSnapshotTest {
             answering(Environment.class, task),
             new JobID(1, 1),
             "numbers",
-            IntSerializer.INSTANCE,
+            keys,
             ALL.getNumberOfKeyGroups(),
             ALL,
             null,
