@@ -9,7 +9,7 @@ public final class KeyRows {
 
   /** The other methods take only such a key. */
   public static boolean isOne(Object key) {
-    return key instanceof BinaryRowData;
+    return key instanceof BinaryRowData row && row.getSegments().length == 1;
   }
 
   public static int arityOf(Object key) {
@@ -22,6 +22,18 @@ public final class KeyRows {
 
   public static void write(Object key, byte[] into, int at) {
     RowBytes.copy((BinaryRowData) key, into, at);
+  }
+
+  /** As their serialized forms, which begin with the length. */
+  public static int compare(Object one, Object other) {
+    int length = lengthOf(one);
+    if (length != lengthOf(other)) {
+      return Integer.compare(length, lengthOf(other));
+    }
+    BinaryRowData left = (BinaryRowData) one;
+    BinaryRowData right = (BinaryRowData) other;
+    return left.getSegments()[0].compare(
+        right.getSegments()[0], left.getOffset(), right.getOffset(), length);
   }
 
   public static Object read(int arity, byte[] from, int at, int length) {

@@ -1,6 +1,7 @@
 package dev.tidemark.flink.state;
 
 import dev.tidemark.flink.internals.TableInternals;
+import dev.tidemark.flink.rows.KeyRows;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -15,10 +16,12 @@ final class ByteOrder<T> implements Comparator<T> {
   private static final int USUAL_KEY_BYTES = 32;
 
   private final TypeSerializer<T> serializer;
+  private final boolean ofRows;
   private final DataOutputSerializer buffer = new DataOutputSerializer(USUAL_KEY_BYTES);
 
   ByteOrder(TypeSerializer<T> serializer) {
     this.serializer = serializer;
+    ofRows = TableInternals.isRowSerializer(serializer);
   }
 
   /** Whether keys never change, and are equal just if their bytes are: numbers, text, SQL's. */
@@ -37,6 +40,9 @@ final class ByteOrder<T> implements Comparator<T> {
         && one instanceof String a
         && other instanceof String b) {
       return compareTexts(a, b);
+    }
+    if (ofRows && KeyRows.isOne(one) && KeyRows.isOne(other)) {
+      return KeyRows.compare(one, other);
     }
     buffer.clear();
     append(one);

@@ -9,8 +9,8 @@ import java.util.List;
 
 /**
  * Keys that are strings or SQL's rows, as bytes in pages, each after its length. A deduplication
- * keeps millions of ids that are never read again, and the collector would copy two objects for each
- * string and four for each row. Nothing here is ever changed, so snapshots share it.
+ * keeps millions of ids that are never read again, and the collector would copy two objects for
+ * each string and four for each row. Nothing here is ever changed, so snapshots share it.
  */
 final class PackedKeys {
   static final long UNFIT = -1;

@@ -151,7 +151,10 @@ final class Pane extends SlotArray {
     beforeChange(slot);
     words[slot * width + KEY] = keyBits;
     if (key != null || refsPerSlot > 0) {
-      setRef(slot, 0, slot >= MANY_KEYS && key != null && PackedKeys.takes(key) ? stored(slot, key) : key);
+      setRef(
+          slot,
+          0,
+          slot >= MANY_KEYS && key != null && PackedKeys.takes(key) ? stored(slot, key) : key);
     }
     KeyIndex.add(index, this, slot);
     return slot;

@@ -9,6 +9,12 @@ import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.base.IntSerializer;
 import org.apache.flink.api.common.typeutils.base.LongSerializer;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
+import org.apache.flink.table.data.GenericRowData;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.data.StringData;
+import org.apache.flink.table.runtime.typeutils.RowDataSerializer;
+import org.apache.flink.table.types.logical.BigIntType;
+import org.apache.flink.table.types.logical.VarCharType;
 import org.junit.jupiter.api.Test;
 
 class ByteOrderTest {
@@ -23,6 +29,17 @@ class ByteOrderTest {
     agree(LongSerializer.INSTANCE, random::nextLong);
     agree(IntSerializer.INSTANCE, () -> random.nextInt(-300, 300));
     agree(StringSerializer.INSTANCE, this::text);
+  }
+
+  @Test
+  void soDoRows_whetherOrNotTheyAreBytesAlready() {
+    RowDataSerializer rows = new RowDataSerializer(new BigIntType(), VarCharType.STRING_TYPE);
+    agree(
+        rows,
+        () -> {
+          RowData row = GenericRowData.of(random.nextLong(-2, 2), StringData.fromString(text()));
+          return random.nextInt(4) == 0 ? row : rows.toBinaryRow(row).copy();
+        });
   }
 
   private String text() {

@@ -25,12 +25,12 @@ import org.apache.flink.runtime.state.LocalRecoveryConfig;
 import org.apache.flink.runtime.state.TaskStateManager;
 import org.apache.flink.runtime.state.ttl.TtlStateFactory.TtlSerializer;
 import org.apache.flink.runtime.state.ttl.TtlValue;
-import org.apache.flink.util.SimpleUserCodeClassLoader;
-import org.apache.flink.util.concurrent.FutureUtils;
 import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.runtime.typeutils.RowDataSerializer;
 import org.apache.flink.table.types.logical.BigIntType;
+import org.apache.flink.util.SimpleUserCodeClassLoader;
+import org.apache.flink.util.concurrent.FutureUtils;
 import org.junit.jupiter.api.Test;
 
 class DeferredSnapshotTest {
