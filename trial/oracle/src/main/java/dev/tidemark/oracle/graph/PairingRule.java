@@ -72,6 +72,17 @@ final class PairingRule extends Rule {
   }
 
   @Override
+  void foresee(Seen next, InFlight.Waiting likely) {
+    Side side = next.step == Step.ARRIVED ? own : partners;
+    long[] values = likely.record.values();
+    if (next.step.isArrival() && likely.is(side.inlet.awaited, next.lineage) && values != null) {
+      long key = Keys.of(values, side.key);
+      own.kept.foresee(key);
+      partners.kept.foresee(key);
+    }
+  }
+
+  @Override
   Route arrived(Seen arrival) {
     return take(arrival, true);
   }
@@ -137,7 +148,9 @@ final class PairingRule extends Rule {
     }
     long key = Keys.of(record.values(), side.key);
     other.kept.seek(key);
-    for (int index = 0; index < other.kept.size(); index++) {
+    int first =
+        interval ? other.kept.firstFrom(record.time() + side.from, arrival.watermark + side.from) : 0;
+    for (int index = first; index < other.kept.size(); index++) {
       long apart = other.kept.time(index) - record.time();
       if (!interval || (apart >= side.from && apart <= side.to)) {
         TrueRecord match = other.kept.record(index);

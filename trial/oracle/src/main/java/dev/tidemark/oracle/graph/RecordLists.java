@@ -17,6 +17,12 @@ final class RecordLists {
   private static final int SIZE = 1;
   private static final int BOOKMARK = 2;
 
+  /** For {@link #firstFrom}: all records before the bookmark are earlier. */
+  private static final int BOOKMARK_TIME = 3;
+
+  /** Fewer are gone through sooner than a bookmark is moved. */
+  private static final int FEW_RECORDS = 8;
+
   // What a list holds of each record.
   private static final int PLACE = 0;
   private static final int MET = 1;
@@ -40,7 +46,7 @@ final class RecordLists {
   RecordLists(RecordColumns columns, Spill spill) {
     this.columns = columns;
     width = RECORD + columns.width;
-    keys = new KeyedRows(1, BOOKMARK + 1, spill);
+    keys = new KeyedRows(1, BOOKMARK_TIME + 1, spill);
     lists = spill.newPages();
     keys.fetchWith(lists);
   }
@@ -52,7 +58,11 @@ final class RecordLists {
   /** Moves to a key's list, which may be empty. */
   void seek(long wanted) {
     key = wanted;
-    row = keys.find(wanted);
+    moveTo(keys.find(wanted));
+  }
+
+  private void moveTo(int found) {
+    row = found;
     size = row == KeyedRows.NONE ? 0 : (int) keys.get(row, SIZE);
     list = row == KeyedRows.NONE ? LongArrays.EMPTY_ARRAY : lists.read(row);
   }
@@ -70,6 +80,32 @@ final class RecordLists {
     if (index != bookmark()) {
       keys.set(row, BOOKMARK, index);
     }
+  }
+
+  /**
+   * An index before which all records are earlier than a time, in a list that grows at its end.
+   *
+   * @param usual few later calls will ask for an earlier time
+   */
+  int firstFrom(long time, long usual) {
+    if (size < FEW_RECORDS) {
+      return 0;
+    }
+    int start = bookmark();
+    long reached = start == 0 ? Long.MIN_VALUE : keys.get(row, BOOKMARK_TIME);
+    if (time < reached) {
+      return 0;
+    }
+    long limit = Math.min(time, usual);
+    int index = start;
+    while (index < size && time(index) < limit) {
+      index++;
+    }
+    if (index > start) {
+      keys.set(row, BOOKMARK, index);
+      keys.set(row, BOOKMARK_TIME, Math.max(reached, limit));
+    }
+    return index;
   }
 
   long place(int index) {
@@ -118,7 +154,8 @@ final class RecordLists {
   void removeIf(LongPredicate isOver) {
     keys.forEach(
         each -> {
-          seek(keys.get(each, KEY));
+          key = keys.get(each, KEY);
+          moveTo(each);
           removeFromList(isOver);
         });
   }
@@ -129,8 +166,8 @@ final class RecordLists {
     for (int index = 0; index < size; index++) {
       if (isOver.test(time(index))) {
         whole.remove(place(index));
-      } else {
-        System.arraycopy(list, index * width, list, kept++ * width, width);
+      } else if (kept++ < index) {
+        System.arraycopy(list, index * width, list, (kept - 1) * width, width);
       }
     }
     if (kept == 0) {
@@ -138,6 +175,7 @@ final class RecordLists {
       keys.delete(row);
     } else {
       keys.set(row, SIZE, kept);
+      keys.set(row, BOOKMARK, 0);
     }
   }
 }

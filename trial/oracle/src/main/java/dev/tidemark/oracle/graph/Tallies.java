@@ -43,6 +43,10 @@ final class Tallies {
 
   private long places;
 
+  // The record that was added last, and its own totals. A sliding window adds it several times.
+  private @Nullable TrueRecord last;
+  private long[] ofLast = LongArrays.EMPTY_ARRAY;
+
   Tallies(StageCode code, Wiring wiring) {
     this.wiring = wiring;
     Stage stage = code.stage();
@@ -78,7 +82,7 @@ final class Tallies {
       cells[at + UNKNOWN]++;
       return;
     }
-    long[] own = folds.of(known, ++places);
+    long[] own = totalsOf(record, known);
     folds.merge(cells, at + ADDED, own, 0);
     if (newest != null) {
       Total total = record.total();
@@ -95,6 +99,15 @@ final class Tallies {
           total == null ? 0 : total.update(),
           Math.min(places, merged));
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private long[] totalsOf(TrueRecord record, long[] values) {
+    if (record != last) {
+      ofLast = folds.of(values, ++places);
+      last = record;
+    }
+    return ofLast;
   }
 
   /** Takes in another, which is forgotten. */
