@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /**
  * A growing list of rows of longs, which is seldom read. All but its first pages go to disk at
- * once, so that they do not drive busy pages out of the oracle's budget.
+ * once, packed, so that they do not drive busy pages out of the oracle's budget.
  */
 public final class LongRows {
   private static final int PAGES_AT_HAND = 32;
@@ -20,6 +20,7 @@ public final class LongRows {
   private final int width;
   private final int rowsPerPage;
   private long[] page = LongArrays.EMPTY_ARRAY;
+  private long[] packed = LongArrays.EMPTY_ARRAY;
   private int filled;
   private long size;
 
@@ -45,9 +46,14 @@ public final class LongRows {
       if (atHand.size() < PAGES_AT_HAND) {
         atHand.add(page.clone());
       } else {
-        places.add(file.store(page));
+        store();
       }
     }
+  }
+
+  private void store() {
+    packed = LongArrays.grow(packed, PageFile.inWholeBlocks(PackedColumns.mostLongs(page.length, width)));
+    places.add(file.store(packed, PageFile.inWholeBlocks(PackedColumns.pack(page, width, packed))));
   }
 
   public void clear() {
@@ -64,7 +70,7 @@ public final class LongRows {
     }
     return number < PAGES_AT_HAND
         ? atHand.get(number)
-        : file.load(places.getLong(number - PAGES_AT_HAND));
+        : PackedColumns.unpack(file.load(places.getLong(number - PAGES_AT_HAND)), width, width * rowsPerPage);
   }
 
   /** Shows each, in an array that is reused. */
