@@ -4,9 +4,6 @@ import java.nio.ByteBuffer;
 
 /** A file for what does not fit a trial's budgets of memory. */
 public interface Scratch {
-  /** A file on disk is read and written in blocks of this size. */
-  int BLOCK_BYTES = 2_048;
-
   /** Writes the buffer's remaining bytes at a position, which may lie beyond the end. */
   void write(long position, ByteBuffer bytes);
 

@@ -25,6 +25,7 @@ public final class ScratchFile implements Scratch, AutoCloseable {
   /** A worker tells these files from the job's by it. */
   public static final String SUFFIX = ".tidemark-spill";
 
+  private static final int BLOCK_BYTES = 2_048;
   private static final int WINDOW_BYTES = 33 * BLOCK_BYTES;
 
   interface Opener {

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /**
  * A growing list of rows of longs, which is seldom read. All but its first pages go to disk at
- * once, packed, so that they do not drive busy pages out of the oracle's budget.
+ * once, so that they do not drive busy pages out of the oracle's budget.
  */
 public final class LongRows {
   private static final int PAGES_AT_HAND = 32;
@@ -20,7 +20,6 @@ public final class LongRows {
   private final int width;
   private final int rowsPerPage;
   private long[] page = LongArrays.EMPTY_ARRAY;
-  private long[] packed = LongArrays.EMPTY_ARRAY;
   private int filled;
   private long size;
 
@@ -46,14 +45,9 @@ public final class LongRows {
       if (atHand.size() < PAGES_AT_HAND) {
         atHand.add(page.clone());
       } else {
-        store();
+        places.add(file.store(page));
       }
     }
-  }
-
-  private void store() {
-    packed = LongArrays.grow(packed, PageFile.inWholeBlocks(PackedColumns.mostLongs(page.length, width)));
-    places.add(file.store(packed, PageFile.inWholeBlocks(PackedColumns.pack(page, width, packed))));
   }
 
   public void clear() {
@@ -70,7 +64,7 @@ public final class LongRows {
     }
     return number < PAGES_AT_HAND
         ? atHand.get(number)
-        : PackedColumns.unpack(file.load(places.getLong(number - PAGES_AT_HAND)), width, width * rowsPerPage);
+        : file.load(places.getLong(number - PAGES_AT_HAND));
   }
 
   /** Shows each, in an array that is reused. */

@@ -20,9 +20,6 @@ final class PageFile {
 
   private static final int BUFFER_LONGS = 1 << 13;
 
-  /** A write of part of a block must first read the rest, for the block's checksum. */
-  private static final int BLOCK_LONGS = Scratch.BLOCK_BYTES / Long.BYTES;
-
   private final Scratch file;
   private final LongArrayList[] freeBySize = new LongArrayList[LENGTH_BITS + 1];
   private ByteBuffer buffer = ByteBuffer.allocate(0);
@@ -34,11 +31,6 @@ final class PageFile {
     this.cacheLongs = cacheLongs;
     this.file = file;
     Arrays.setAll(freeBySize, size -> new LongArrayList());
-  }
-
-  /** The length at which an array is cheapest to store, unless it is short. */
-  static int inWholeBlocks(int longs) {
-    return longs < BLOCK_LONGS ? longs : (longs + BLOCK_LONGS - 1) & -BLOCK_LONGS;
   }
 
   long store(long[] array) {
@@ -90,9 +82,6 @@ final class PageFile {
   private long takeSlot(int size) {
     if (!freeBySize[size].isEmpty()) {
       return freeBySize[size].popLong();
-    }
-    if (1L << size >= BLOCK_LONGS) {
-      endLongs = (endLongs + BLOCK_LONGS - 1) & -BLOCK_LONGS;
     }
     endLongs += 1L << size;
     return endLongs - (1L << size);
