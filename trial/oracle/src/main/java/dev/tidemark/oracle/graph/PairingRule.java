@@ -149,7 +149,9 @@ final class PairingRule extends Rule {
     long key = Keys.of(record.values(), side.key);
     other.kept.seek(key);
     int first =
-        interval ? other.kept.firstFrom(record.time() + side.from, arrival.watermark + side.from) : 0;
+        interval
+            ? other.kept.firstFrom(record.time() + side.from, arrival.watermark + side.from)
+            : 0;
     for (int index = first; index < other.kept.size(); index++) {
       long apart = other.kept.time(index) - record.time();
       if (!interval || (apart >= side.from && apart <= side.to)) {

@@ -9,14 +9,17 @@ import dev.tidemark.oracle.records.UpsertTopic.Identity;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.workload.rows.Envelope;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMaps;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -76,20 +79,20 @@ public final class StandingSessions {
   public void finish(
       BiConsumer<FindingKind, Supplier<Evidence>> findings,
       BiFunction<Identity, String, Evidence> about) {
-    Map<Long, List<Identity>> standing = new TreeMap<>();
-    List<Identity> gone = new ArrayList<>();
-    // A table gives a row that is deleted and inserted again another record key.
-    Map<Identity, Long> lastWrites = new HashMap<>();
-    written.forEach((row, sequence) -> lastWrites.merge(row.session, sequence, Math::max));
-    for (Row row : written.keySet()) {
-      if (written.getLong(row) == lastByRecordKey.get(row.recordKey)) {
+    Long2ObjectMap<List<Identity>> standing = new Long2ObjectOpenHashMap<>();
+    Object2LongLinkedOpenHashMap<Row> replaced = new Object2LongLinkedOpenHashMap<>();
+    for (Object2LongMap.Entry<Row> write : Object2LongMaps.fastIterable(written)) {
+      Row row = write.getKey();
+      if (write.getLongValue() == lastByRecordKey.get(row.recordKey)) {
         standing.computeIfAbsent(row.session.key(), first -> new ArrayList<>()).add(row.session);
-      } else if (fates.apply(row.session) == Fate.OWED
-          && Objects.equals(lastWrites.get(row.session), written.getLong(row))) {
-        gone.add(row.session);
+      } else if (fates.apply(row.session) == Fate.OWED) {
+        replaced.put(row, write.getLongValue());
       }
     }
-    standing.values().forEach(ofOneKey -> findParts(ofOneKey, findings, about));
+    for (long key : standing.keySet().longStream().sorted().toArray()) {
+      findParts(standing.get(key), findings, about);
+    }
+    List<Identity> gone = neverWrittenAgain(replaced);
     for (Identity session : gone) {
       if (standing.getOrDefault(session.key(), List.of()).stream()
           .noneMatch(other -> contains(other, session) && hasMerged(other, session))) {
@@ -105,6 +108,19 @@ public final class StandingSessions {
     }
   }
 
+  /** A table gives a row that is deleted and inserted again another record key. */
+  private List<Identity> neverWrittenAgain(Object2LongMap<Row> replaced) {
+    if (replaced.isEmpty()) {
+      return List.of();
+    }
+    Map<Identity, Long> lastWrites = new HashMap<>();
+    written.forEach((row, sequence) -> lastWrites.merge(row.session, sequence, Math::max));
+    return replaced.keySet().stream()
+        .filter(row -> Objects.equals(lastWrites.get(row.session), replaced.getLong(row)))
+        .map(Row::session)
+        .toList();
+  }
+
   private void findParts(
       List<Identity> sessions,
       BiConsumer<FindingKind, Supplier<Evidence>> findings,
@@ -113,10 +129,12 @@ public final class StandingSessions {
     List<Identity> open = new ArrayList<>();
     for (Identity part : sessions) {
       open.removeIf(earlier -> earlier.end() <= part.start());
-      open.stream()
-          .filter(whole -> contains(whole, part) && hasMerged(whole, part))
-          .findFirst()
-          .ifPresent(whole -> findings.accept(DUPLICATE, () -> beside(part, whole, about)));
+      for (Identity whole : open) {
+        if (contains(whole, part) && hasMerged(whole, part)) {
+          findings.accept(DUPLICATE, () -> beside(part, whole, about));
+          break;
+        }
+      }
       open.add(part);
     }
   }
