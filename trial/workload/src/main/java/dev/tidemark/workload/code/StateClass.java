@@ -2,17 +2,18 @@ package dev.tidemark.workload.code;
 
 import dev.tidemark.api.contract.SequentialModel;
 import dev.tidemark.api.contract.Values;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
-import java.lang.reflect.Method;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -54,8 +55,7 @@ final class StateClass {
   private final Field @Nullable [] finalParts;
 
   private @Nullable Constructor<?> canonical;
-  private @Nullable Object allocator;
-  private @Nullable Method allocate;
+  private @Nullable MethodHandle allocate;
 
   private StateClass(Class<?> type) {
     this.type = type;
@@ -127,10 +127,18 @@ final class StateClass {
     if (allocate == null) {
       Field only = Class.forName("sun.misc.Unsafe").getDeclaredField("theUnsafe");
       only.setAccessible(true);
-      allocator = only.get(null);
-      allocate = only.getType().getMethod("allocateInstance", Class.class);
+      allocate =
+          MethodHandles.lookup()
+              .unreflect(only.getType().getMethod("allocateInstance", Class.class))
+              .bindTo(only.get(null));
     }
-    return Objects.requireNonNull(allocate.invoke(allocator, type));
+    try {
+      return (Object) allocate.invokeExact(type);
+    } catch (Error ofTheMachine) {
+      throw ofTheMachine;
+    } catch (Throwable thrown) {
+      throw new InvocationTargetException(thrown);
+    }
   }
 
   Object newRecord(@Nullable Object[] parts) throws ReflectiveOperationException {
