@@ -1,13 +1,15 @@
 # A wrong limit passes behind a recording
 
-Status: open.
+Status: fixed in 0.10.0.
 
 **Found by** a model, testing the oracle.
 
-**How it shows.** The job has `>=` for `>`, and no recorded payment is at the limit. It also refuses made-up card numbers, so generated events cannot try the limit. The result says `NOT PROVED`, and the exit code is 0.
+**How it showed.** The job has `>=` for `>`, and no recorded payment is at the limit. It also refuses made-up card numbers, so generated events cannot try the limit. The result says `NOT PROVED`, and the exit code is 0.
 
 **Cause.** `GeneratedTwin` only takes the values out of what is proved, and that gap bars no pass.
 
-**What is left.** No fix has been tried yet. The gap should bar a pass, or recorded events should be varied in the one field.
+**Fix.** The gap bars a pass. The cure is to describe the fields so that the job takes generated events, or to assume `sufficient-records`. If the job does run on them, they now owe each target that the log has missed.
 
-**Test.** `checks/open-bugs/run oracle/wrong-limit-behind-a-recording`.
+**What is left.** A right job that refuses generated events needs one of those lines too. Varying the recorded events in one field would spare it that, and was not tried.
+
+**Test.** `GapsIT.aGapBarsAPassUntilItIsLifted`, for `VALUES_BEHIND_A_LOG`.

@@ -18,6 +18,12 @@ import dev.tidemark.verdict.Subject;
 import dev.tidemark.verdict.Target;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.durations.Stated;
+import dev.tidemark.trial.scope.VersionGaps;
+import dev.tidemark.verdict.Finding;
+import dev.tidemark.verdict.GapKind;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.function.Predicate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +50,11 @@ final class GeneratedTwin {
   private static final String BROKEN =
       "the job passes on its recorded or chained records, and fails on generated ones at a threshold, condition or duration that those miss. Run it without 'recorded' and 'from' to see that. If production never gets there, narrow the input's fields, or assume unreached-boundaries or harmless-expiry. The finding: ";
 
+  private static final String OTHER_VERSION =
+      "the job passes on its recorded or chained records, and fails on generated ones of a producer version that those lack. Run it without 'recorded' and 'from' to see that. If production has no such version, give it a share of 0 in the workload's versions. The finding: ";
+  private static final String UNTRIED =
+      "no generated events have tried them, since the job does not pass on such events or gets no verdict there (describe the input's fields as the topic has them, or say assume: {%s: true})"
+          .formatted(Assumption.SUFFICIENT_RECORDS);
   private static final Map<String, Double> UNAIMED =
       Map.of(Edge.BOUNDARY_VALUES.toString(), 0.0, Edge.MET_CONDITIONS.toString(), 0.0);
 
@@ -80,15 +91,65 @@ final class GeneratedTwin {
     return missed.isEmpty() && Stated.models(spec.contract()).isEmpty();
   }
 
-  /**
-   * The verdict of a trial that has passed on its logs. It proves no values unless the twin has
-   * passed the scenes, and has done what the logs missed.
-   */
+  /** The verdict of a trial that has passed on its logs. */
   Verdict complete(
       Verdict passed,
       KnownSigns known,
       Set<Subject> missed,
       Commit logged,
+      Progress progress,
+      Recording recording) {
+    Map<Harness, Verdict> tried = new IdentityHashMap<>();
+    Function<Harness, Verdict> trial =
+        twin ->
+            tried.computeIfAbsent(
+                twin,
+                first -> known.without(progress.aside(() -> twin.run(passed.seed(), progress))));
+    Verdict own = withValues(passed, known, missed, logged, trial, progress, recording);
+    return own.outcome() == Outcome.PASS ? withVersions(own, trial) : own;
+  }
+
+  /** The producer versions that the logs lack are tried on generated events, or else stay owed. */
+  private Verdict withVersions(Verdict own, Function<Harness, Verdict> trial) {
+    Spec spec = job.spec();
+    List<Scope.Gap> lacking = VersionGaps.ofLogs(spec, own.coverage());
+    if (lacking.isEmpty()) {
+      return own;
+    }
+    List<String> read = new ArrayList<>(own.coverage());
+    Verdict tried = aimed.map(trial).orElse(own);
+    Verdict control =
+        tried.outcome() != Outcome.FAIL
+            ? tried
+            : under(VersionGaps.onlyThoseRead(spec, workload, read), spec.contract())
+                .map(trial)
+                .orElse(tried);
+    if (!control.ending().repeatable()) {
+      return cutShort(own, control);
+    }
+    if (tried.outcome() == Outcome.PASS) {
+      read.addAll(tried.coverage());
+    } else if (control.outcome() == Outcome.PASS) {
+      return ended(
+          own,
+          OTHER_VERSION
+              + tried.findings().stream()
+                  .findFirst()
+                  .map(Finding::message)
+                  .orElse(tried.reason()));
+    }
+    Set<Subject> subjects = lacking.stream().map(Scope.Gap::subject).collect(Collectors.toSet());
+    return without(own, gap -> subjects.contains(gap.subject()))
+        .withCells(new Scope(List.of(), VersionGaps.ofLogs(spec, read), null).cells());
+  }
+
+  /** It proves no values unless the twin has passed the scenes, and has done what the logs missed. */
+  private Verdict withValues(
+      Verdict passed,
+      KnownSigns known,
+      Set<Subject> missed,
+      Commit logged,
+      Function<Harness, Verdict> trial,
       Progress progress,
       Recording recording) {
     if (aimed.isEmpty()) {
@@ -107,8 +168,6 @@ final class GeneratedTwin {
         || (staged.failure() == null && logsMetAll(job.spec(), missed))) {
       return own;
     }
-    Function<Harness, Verdict> trial =
-        twin -> known.without(progress.aside(() -> twin.run(own.seed(), progress)));
     Verdict tried = trial.apply(aimed.get());
     if (tried.outcome() == Outcome.PASS) {
       return staged.failure() == null
@@ -175,7 +234,11 @@ final class GeneratedTwin {
   }
 
   private static Verdict undecided(Verdict own, String finding) {
-    Ending ending = new Ending(Ending.Kind.UNDECIDED, BROKEN + finding);
+    return ended(own, BROKEN + finding);
+  }
+
+  private static Verdict ended(Verdict own, String why) {
+    Ending ending = new Ending(Ending.Kind.UNDECIDED, why);
     return Answers.revised(own, List.of(), ending, false, own.faults());
   }
 
@@ -183,31 +246,41 @@ final class GeneratedTwin {
     return SpanCells.factorIn(verdict.coverage()) > 1;
   }
 
+  /** What the logs have missed, the twin owes as any generated workload does. */
   private static Verdict withWhatWasMet(Verdict own, Set<Subject> missed, Verdict tried) {
-    Map<Boolean, Set<Subject>> byMet =
+    List<Target> owed =
         Target.together(tried.targets()).stream()
             .filter(target -> missed.contains(target.subject()))
-            .collect(
-                Collectors.partitioningBy(
-                    Target::met, Collectors.mapping(Target::subject, Collectors.toSet())));
-    Set<Subject> unmet = byMet.getOrDefault(false, Set.of());
-    List<Scope.Gap> closed =
-        own.notChecked().stream()
-            .filter(
-                gap ->
-                    byMet.getOrDefault(true, Set.of()).contains(gap.subject())
-                        && !unmet.contains(gap.subject()))
             .toList();
-    List<String> cells = new Scope(List.of(), closed, null).cells();
-    return provingValuesIf(
-        unmet.isEmpty(),
-        own.withCoverage(own.coverage().stream().filter(cell -> !cells.contains(cell)).toList()));
+    Set<Subject> subjects = owed.stream().map(Target::subject).collect(Collectors.toSet());
+    Verdict rest =
+        without(own, gap -> subjects.contains(gap.subject()))
+            .withCells(owed.stream().flatMap(target -> target.cells().stream()).toList());
+    return owed.stream().allMatch(Target::met) ? rest : withoutValues(rest);
   }
 
-  private static Verdict provingValuesIf(boolean allMet, Verdict own) {
-    return allMet
-        ? own
-        : own.withCoverage(List.of())
-            .withCells(own.coverage().stream().map(Proof::withoutValues).toList());
+  private static Verdict without(Verdict own, Predicate<Scope.Gap> closed) {
+    List<String> cells =
+        new Scope(List.of(), own.notChecked().stream().filter(closed).toList(), null).cells();
+    return own.withCoverage(own.coverage().stream().filter(cell -> !cells.contains(cell)).toList());
+  }
+
+  private Verdict provingValuesIf(boolean allMet, Verdict own) {
+    if (allMet || own.coverage().isEmpty()) {
+      return own;
+    }
+    Spec spec = job.spec();
+    Scope.Gap gap =
+        GapKind.VALUES_BEHIND_A_LOG.unless(
+            spec.assume().has(Assumption.SUFFICIENT_RECORDS),
+            "the values that the recorded or chained records lack",
+            UNTRIED);
+    List<Scope.Gap> gaps = SceneSeeds.predictsValues(spec) ? List.of(gap) : List.of();
+    return withoutValues(own).withCells(new Scope(List.of(), gaps, null).cells());
+  }
+
+  private static Verdict withoutValues(Verdict own) {
+    return own.withCoverage(List.of())
+        .withCells(own.coverage().stream().map(Proof::withoutValues).toList());
   }
 }

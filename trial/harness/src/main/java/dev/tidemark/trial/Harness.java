@@ -67,6 +67,7 @@ public final class Harness implements AutoCloseable {
   private OwnQueries ownQueries = OwnQueries.NONE;
   private @Nullable Rehearsal rehearsal;
   private @Nullable GeneratedTwin twin;
+  private @Nullable UnstatedValues unstated;
 
   /** Null under a spec that is made from a failure, which is to show only that. */
   private @Nullable Scenes scenes;
@@ -344,6 +345,10 @@ public final class Harness implements AutoCloseable {
     verdict = timelines.review(verdict, executor(reading, seed, progress));
     verdict = scenes == null ? verdict : scenes.after(verdict, progress, recording);
     verdict = HostsBugs.review(WeakSinks.review(verdict));
+    if (!studies && UnstatedValues.areComparedAfter(verdict)) {
+      unstated = unstated == null ? new UnstatedValues(this) : unstated;
+      verdict = unstated.review(verdict, progress);
+    }
     return studies
         ? verdict
         : CopiedIds.weigh(

@@ -2,7 +2,11 @@ package dev.tidemark.trial;
 
 import dev.tidemark.oracle.compare.Comparison;
 import dev.tidemark.sim.spi.EngineProvider;
+import dev.tidemark.spec.Assumption;
+import dev.tidemark.spec.faults.FaultKind;
 import dev.tidemark.spec.FormerTerms;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.trial.plans.Plan;
 import dev.tidemark.spec.contract.Contract;
 import dev.tidemark.trial.plans.History;
 import dev.tidemark.trial.plans.Step;
@@ -32,10 +36,11 @@ record Succession(
     FormerTerms terms,
     Progress progress,
     BiFunction<Commit, Recording, Verdict> judged) {
-  private static final Gap ROWS =
-      GapKind.ROWS_ACROSS_UPGRADE.of(
-          Subject.ROWS_ACROSS_THE_UPGRADE,
-          "they are judged only where the deployed commit runs, and keeps this contract");
+  private static final String UNJUDGED =
+      "they are judged only where the deployed commit runs, and keeps this contract";
+  private static final String CURE =
+      " (if this commit reads that one's state as it was meant, say assume: {%s: true})"
+          .formatted(Assumption.COMPATIBLE_STATE);
 
   Verdict run(BareRestore restore, Recording recording) {
     try {
@@ -46,15 +51,17 @@ record Succession(
   }
 
   private Verdict decide(BareRestore restore, Recording recording) {
-    if (terms.mayKeepContract()) {
+    boolean differs = !terms.mayKeepContract();
+    if (!differs) {
       Verdict both = judged.apply(own.hostedBy(engines()), recording);
       if (stands(both)) {
         return both.coverage().isEmpty()
                 || both.coverage().contains(RestoreCells.UPGRADE_FROM_PREVIOUS)
             ? both
-            : both.withCells(cells(List.of(ROWS)));
+            : both.withCells(unjudgedRows(false));
       }
       recording.forget();
+      differs = releasesDisagree(both);
     }
     Verdict alone = judged.apply(own, recording);
     List<String> coverage = new ArrayList<>(alone.coverage());
@@ -64,9 +71,51 @@ record Succession(
       return coverage.isEmpty() ? alone : alone.withCells(List.of(RestoreCells.WITHOUT_PREVIOUS));
     }
     Verdict restored = restore.run(recording);
-    return restored.outcome() == Outcome.PASS
-        ? alone.withCells(ofTheUpgrade(restored)).withCells(cells(List.of(ROWS)))
-        : restored;
+    if (restored.outcome() != Outcome.PASS) {
+      return restored;
+    }
+    boolean upgraded = restored.coverage().contains(RestoreCells.UPGRADE_FROM_PREVIOUS);
+    return alone
+        .withCells(ofTheUpgrade(restored))
+        .withCells(unjudgedRows(upgraded && (differs || !formerPassesWithoutFaults())));
+  }
+
+  /**
+   * Under another contract, only those trials judge an upgrade that comes too early to matter. So
+   * then no other trial makes up for this one. It does if the deployed release only has a rare bug.
+   */
+  private List<String> unjudgedRows(boolean underAnotherContract) {
+    Spec spec = own.spec();
+    GapKind kind = GapKind.ROWS_ACROSS_UPGRADE;
+    Subject rows = Subject.ROWS_ACROSS_THE_UPGRADE;
+    if (spec.assume().has(Assumption.COMPATIBLE_STATE)
+        || spec.isACase()
+        || spec.faults().exclude().contains(FaultKind.UPGRADE)) {
+      return cells(List.of(kind.unless(true, rows, UNJUDGED)));
+    }
+    return underAnotherContract
+        ? kind.target(rows.toString(), UNJUDGED + CURE, false).cells()
+        : cells(List.of(kind.of(rows, UNJUDGED + CURE)));
+  }
+
+  /** A log cannot be made small, so behind one the answer is no. */
+  private boolean formerPassesWithoutFaults() {
+    Spec spec = own.spec();
+    if (spec.logs() != null) {
+      return false;
+    }
+    Spec small = Plan.FIRST.with(Plan.Twist.FEW_EVENTS, Plan.Twist.NO_FAULTS).appliedTo(spec);
+    Commit former = own.studying(small).hostedBy(OneRelease.previous(engines(), spec.pipeline()));
+    Verdict control = progress.aside(() -> judged.apply(former, Recording.NOTHING));
+    return BareRestore.repeatable(control).outcome() == Outcome.PASS;
+  }
+
+  /** Under a comparison, each release is its own standard, unless both gave the same rows. */
+  private boolean releasesDisagree(Verdict both) {
+    return both.outcome() == Outcome.INCONCLUSIVE
+        && both.ending() == Ending.Kind.UNDECIDED
+        && !String.valueOf(both.reason()).contains(Comparison.DID_NOT_RECUR)
+        && own.spec().contract().basis() == Contract.Basis.FAULT_FREE;
   }
 
   private boolean stands(Verdict both) {
@@ -77,11 +126,7 @@ record Succession(
       return true;
     }
     progress.show(Optional.empty());
-    // Under a comparison, each release is its own standard, unless both gave the same rows.
-    if (both.outcome() == Outcome.INCONCLUSIVE
-        && both.ending() == Ending.Kind.UNDECIDED
-        && !String.valueOf(both.reason()).contains(Comparison.DID_NOT_RECUR)
-        && own.spec().contract().basis() == Contract.Basis.FAULT_FREE) {
+    if (releasesDisagree(both)) {
       return false;
     }
     Commit former = own.hostedBy(OneRelease.previous(engines(), own.spec().pipeline()));

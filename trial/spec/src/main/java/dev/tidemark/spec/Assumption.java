@@ -122,6 +122,18 @@ public enum Assumption {
       "this commit needs nothing that the deployed release has kept in it",
       "An upgrade leaves state behind if its name or its operator's uid has changed. Where the contract has changed too, no row can show whether it was needed.",
       "Keep the state's name, and its operator's uid."),
+  COMPATIBLE_STATE(
+      "this commit reads the deployed release's state as that release has meant it",
+      "Where the deployed release does not keep this commit's contract, no row can show whether its state is misread, as it is if a sum has changed its unit.",
+      "Deploy the change of state apart from the change of contract, or compare what the two releases keep in state, and assume this for that one commit."),
+  SAVEPOINT_UPGRADES(
+      "a new version of the job always starts from a savepoint, and never from an unaligned checkpoint",
+      "An unaligned checkpoint holds records in flight, and an upgrade from the last checkpoint gives them to the new version as the old one wrote them.",
+      "Keep the job's tasks, and what they send each other. Or stop the job with a savepoint for each upgrade, and assume this."),
+  SUFFICIENT_RECORDS(
+      "the recorded or chained records reach every threshold, condition and duration that the job could get wrong",
+      "Recorded or chained records may miss a threshold. Generated ones reach it, but a job that cannot run on those is not tested there.",
+      "Describe the input's `fields` as the topic has them, with a pattern or a list for each text that the job parses."),
   UTC_TIME_ZONE(
       "every machine's default time zone is UTC",
       "A machine's default time zone may be any.",

@@ -328,7 +328,7 @@ final class ContractDefinition {
           optional(
               "format",
               FORMAT,
-              "By default `protobuf` with a message, and `codec` with a codec; otherwise as the window's input, or `confluent-avro` if only this has a schema."),
+              "By default `protobuf` with a message, and `codec` with a codec; otherwise as the first input, or `confluent-avro` if only this has a schema. Under a model or a query, `json` stands in for `avro` with no schema."),
           MESSAGE,
           CODEC,
           optional(

@@ -26,6 +26,7 @@ public enum GapKind {
   LAST_DELETE(Effect.BARS, "more workload.events"),
   STEP_OF_A_LIFE(Effect.BARS, "more workload.events, or a life that lasts longer"),
   TELLING_COPIES(Effect.BARS, "the sample's ids, drawn, or keep-keys: false"),
+  VALUES_BEHIND_A_LOG(Effect.BARS, "assume.sufficient-records"),
   FIELD_OF_A_LOG(Effect.BARS, "the input's fields without it"),
   MISSING_SEED(Effect.BARS, "no --no-extra-seed, or more run.trials"),
   OWN_SPAN(Effect.BARS, "more run.trials"),
@@ -35,6 +36,7 @@ public enum GapKind {
   FAULT(Effect.BARS, "faults.search: none"),
   PINNED_FAULT(Effect.BARS, "no such entry in faults.pinned"),
   UPGRADE(Effect.BARS, "faults.exclude: [upgrade]"),
+  ROWS_ACROSS_UPGRADE(Effect.BARS, "assume.compatible-state"),
   SPLITS_BACK(Effect.BARS, "faults.exclude: [kill, close]"),
   LAST_RESTART(Effect.BARS, "assume.resubmitted-after-failure"),
   UNNAMED_DEPLOYMENT(Effect.BARS, "a name in tidemark.guard.timeline"),
@@ -71,7 +73,6 @@ public enum GapKind {
   NO_RESTART(Effect.LIMIT, "the result then claims neither duplicates nor loss"),
   UNDRAWN_WORLD(Effect.LIMIT, "only some seeds draw it"),
   THREADS(Effect.LIMIT, "a trial has one thread, and no trial looks into a library"),
-  ROWS_ACROSS_UPGRADE(Effect.LIMIT, "no contract holds for both releases"),
   HOSTS_OWN_BUG(Effect.LIMIT, "a bug that only the host has makes no wrong job pass"),
   FLINKS_OWN_BUG(Effect.LIMIT, "it is in Flink, and a trial that meets it fails"),
   OLD_CASE(Effect.LIMIT, "only the release that saved a case has its timing");

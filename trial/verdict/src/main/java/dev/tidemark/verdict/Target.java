@@ -21,6 +21,11 @@ public record Target(Subject subject, String why, boolean met) {
     return subject.toString();
   }
 
+  /** As a verdict's coverage stores it. */
+  public List<String> cells() {
+    return new ScopeCells(List.of(), List.of(), List.of(this), null).written();
+  }
+
   /** The same target, with words before its subject that say whose it is. */
   public Target after(String prefix) {
     return new Target(prefix + what(), why, met);

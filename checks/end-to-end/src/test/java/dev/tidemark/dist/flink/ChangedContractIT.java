@@ -134,6 +134,16 @@ class ChangedContractIT {
     assertUpgrades(run(both, both));
   }
 
+  /** A commit doubles its sums, and so misreads those of the windows that it takes over. */
+  static TimeRun doubled(Path folder, String... sets) throws Exception {
+    Releases releases = new Releases(folder, "2.3");
+    List<String> all = Stream.concat(Stream.of(DOUBLED), Stream.of(sets)).toList();
+    return new TimeRun(
+        run(
+            SpecFile.load(releases.spec("first", false), List.of()),
+            SpecFile.load(releases.spec("doubled", false), all)));
+  }
+
   private static void assertUpgrades(List<Verdict> verdicts) {
     assertThat(verdicts)
         .allMatch(verdict -> verdict.outcome() == PASS)

@@ -167,6 +167,17 @@ class GapsIT {
                 EVENTS + "filter=coalesce(fee, 0) >= 0"),
             run(WINDOW, 1, recorded));
       }
+      case VALUES_BEHIND_A_LOG -> {
+        TimeRun stopped = ValuesBehindLogsIT.ofRealKeys(folder);
+        String words = "no generated events have tried them";
+        check(words, stopped, ValuesBehindLogsIT.ofRealKeys(folder, "assume.sufficient-records=true"));
+        check(words, stopped, ValuesBehindLogsIT.ofRealKeys(folder, EVENTS + "fields.key=string real-# keys"));
+      }
+      case ROWS_ACROSS_UPGRADE ->
+          check(
+              "compatible-state: true",
+              ChangedContractIT.doubled(folder),
+              ChangedContractIT.doubled(folder, "assume.compatible-state=true"));
       case MISSING_SEED -> {
         TimeRun four = run(WINDOW, 4, List.of(CALM));
         needsMoreTrials("every trial took shortcuts", four);

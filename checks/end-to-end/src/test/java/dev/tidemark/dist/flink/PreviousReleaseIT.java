@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PreviousReleaseIT {
   private static final String SKIP_UNCLAIMED =
       "pipeline.configuration.execution.state-recovery.ignore-unclaimed-state=true";
+  private static final String BY_SAVEPOINT = "assume.savepoint-upgrades=true";
   private static final String THERE_AND_BACK =
       "faults={search: none, checkpoints: 6, pinned: [{kind: upgrade, point: any-time, at: 8m}, {kind: rollback, point: any-time, at: 22m}]}";
 
@@ -32,7 +33,7 @@ class PreviousReleaseIT {
   void aReleaseWithAnotherGraphAndAnEvolvedStatePasses(String flink, boolean unaligned)
       throws Exception {
     String checkpoints = "pipeline.configuration.execution.checkpointing.unaligned.enabled=";
-    List<Verdict> verdicts = run(flink, "reshaped", checkpoints + unaligned);
+    List<Verdict> verdicts = run(flink, "reshaped", checkpoints + unaligned, BY_SAVEPOINT);
 
     assertThat(verdicts)
         .allMatch(verdict -> verdict.outcome() == PASS || (unaligned && lostInARescale(verdict)));
@@ -40,7 +41,7 @@ class PreviousReleaseIT {
         .filteredOn(verdict -> verdict.outcome() != PASS)
         .hasSizeLessThanOrEqualTo(Math.max(1, verdicts.size() / 20));
     if (unaligned) {
-      assertThat(run(flink, "reshaped", checkpoints + true, "faults.exclude=[rescale]"))
+      assertThat(run(flink, "reshaped", checkpoints + true, BY_SAVEPOINT, "faults.exclude=[rescale]"))
           .allMatch(verdict -> verdict.outcome() == PASS);
     }
     assertThat(verdicts)
@@ -49,7 +50,7 @@ class PreviousReleaseIT {
         .anyMatch(cell -> cell.endsWith("/upgrade"));
     // With unaligned checkpoints a rollback takes a savepoint, which the search's seldom get.
     List<Verdict> rolledBack =
-        unaligned ? run(flink, "reshaped", checkpoints + true, THERE_AND_BACK) : verdicts;
+        unaligned ? run(flink, "reshaped", checkpoints + true, BY_SAVEPOINT, THERE_AND_BACK) : verdicts;
     assertThat(rolledBack).allMatch(verdict -> verdict.outcome() == PASS);
     assertThat(rolledBack)
         .flatMap(Verdict::coverage)

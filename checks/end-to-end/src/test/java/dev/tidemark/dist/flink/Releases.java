@@ -105,6 +105,26 @@ public final class Releases {
         "if (row.amount " + amount + ") throw new IllegalStateException(); sum.amount +=");
   }
 
+  /** A job whose rows have each key's total so far, which it reads from there. */
+  private static Map<String, String> withBalance(String before) {
+    return Map.of(
+        "public void process(String key, Context at, Iterable<Long> sum, Collector<Row> out) {",
+        "final java.util.Map<String, Long> balances = new java.util.HashMap<>(); public void process(String key, Context at, Iterable<Long> sum, Collector<Row> out) throws Exception {",
+        "out.collect(total);",
+        "var state = at.globalState().getState(new org.apache.flink.api.common.state.ValueStateDescriptor<>(\"balance\", Long.class));"
+            + " total.amount += java.util.Objects.requireNonNullElse(%s, 0L);".formatted(before)
+            + " state.update(total.amount); balances.put(key, total.amount); out.collect(total);");
+  }
+
+  /** A job whose totals have another unit between its last two tasks. */
+  private static Map<String, String> sending(int unit) {
+    String scaled = ".map(row -> { Row own = row.copy(); own.amount %s= " + unit + "; return own; })";
+    return Map.of(
+        "/*after*/",
+        "totals = totals%s.keyBy(row -> row.key)%s;"
+            .formatted(scaled.formatted("*"), scaled.formatted("/")));
+  }
+
   /** A job with a public record, and a step that may use it. */
   private static Map<String, String> withRecord(String step) {
     return Map.of(
@@ -222,6 +242,15 @@ public final class Releases {
               Map.of("ofMinutes(1)", "ofMinutes(2)", "uid(\"minute\")", "uid(\"by-minute\")")),
           Map.entry("relaying", Map.of("/*after*/", RELAY)),
           Map.entry("relaying-coded", Map.of("/*after*/", RELAY, "/*field*/", CODEC)),
+          Map.entry(
+              "real-keys",
+              Map.of(
+                  "sum.amount +=",
+                  "if (!row.key.startsWith(\"real-\")) throw new IllegalStateException(); sum.amount +=")),
+          Map.entry("balance-in-state", withBalance("state.value()")),
+          Map.entry("balance-in-a-field", withBalance("balances.get(key)")),
+          Map.entry("sent-in-cents", sending(1)),
+          Map.entry("sent-in-mills", sending(10)),
           Map.entry("credits", refusing("< 0")),
           Map.entry("debits", refusing("> 0")),
           Map.entry(

@@ -73,6 +73,63 @@ class ValuesBehindLogsIT {
     }
   }
 
+  /** The job reads the field 'amount', which one of these second versions lacks. */
+  @ParameterizedTest
+  @CsvSource({"'{}', PASS", "'{fields: {mills: amount * 10}}', INCONCLUSIVE"})
+  void aVersionThatNoRecordHasIsTriedOnGeneratedEvents(String second, Outcome outcome)
+      throws Exception {
+    TimeRun run =
+        behindRecords(folder, "first", "contract.inputs.events.versions={v1: {}, v2: " + second + "}");
+
+    Verdict verdict = run.verdicts().get(0);
+    assertThat(verdict.outcome()).as("%s", verdict).isEqualTo(outcome);
+    if (outcome == Outcome.PASS) {
+      assertThat(verdict.notChecked()).noneMatch(gap -> gap.what().startsWith("version"));
+    } else {
+      assertThat(verdict.reason()).contains("a producer version that those lack");
+    }
+  }
+
+  @Test
+  void andStaysOwedIfTheJobRefusesThose() throws Exception {
+    String versions = "contract.inputs.events.versions={v1: {}, v2: {}}";
+
+    assertThat(ofRealKeys(folder, versions).shortfall()).contains("version v2 of events");
+    assertThat(ofRealKeys(folder, versions, "workload.inputs.events.versions={v1: 1, v2: 0}").shortfall())
+        .doesNotContain("version");
+  }
+
+  /** A job that throws at any key but its recording's. */
+  static TimeRun ofRealKeys(Path folder, String... settings) throws Exception {
+    return behindRecords(folder, "real-keys", settings);
+  }
+
+  private static TimeRun behindRecords(Path folder, String release, String... settings)
+      throws Exception {
+    String version = String.join("", settings).contains("v1") ? "\"version\":\"v1\"," : "";
+    String line =
+        "{%s\"partition\":0,\"ts\":%d,\"payload\":\"{'key':'real-%3$d','time':%2$d,'amount':%4$d}\"}"
+            .replace("'", "\\\"");
+    Files.write(
+        folder.resolve("events.jsonl"),
+        IntStream.range(0, 600)
+            .mapToObj(
+                n ->
+                    line
+                        .formatted(version, 1_767_600_000_000L + 500L * n, n % 5, 1 + n % 50))
+            .toList());
+    Stream<String> recording =
+        Stream.of(
+            "faults.search=none",
+            "workload.inputs.events.recorded=events.jsonl",
+            "contract.inputs.events.time-unit=millis");
+    return TimeRun.of(
+        folder,
+        Files.readString(new Releases(folder, "2.3").spec(release, false)),
+        LongStream.of(1),
+        Stream.concat(recording, Stream.of(settings)).toArray(String[]::new));
+  }
+
   private void record(String topic, String field) throws Exception {
     Files.write(
         folder.resolve(topic + ".jsonl"),

@@ -5,6 +5,7 @@ import dev.tidemark.flink.bind.Binding;
 import dev.tidemark.flink.doubt.Doubts;
 import dev.tidemark.flink.internals.TableInternals;
 import dev.tidemark.flink.plan.JobPlan;
+import dev.tidemark.flink.plan.UnalignedUpgrades;
 import dev.tidemark.flink.retrace.Retracing;
 import dev.tidemark.flink.task.HostedTask;
 import dev.tidemark.flink.task.RestoredOperators;
@@ -114,10 +115,9 @@ final class FlinkEngine implements Engine {
     return versions.dataflow(consumer);
   }
 
-  /** Flink supports no change of a job between an unaligned checkpoint and its restore. */
   @Override
   public Savepoints savepoints() {
-    return versions().stream().anyMatch(each -> each.aligned() && each.own().unaligned())
+    return UnalignedUpgrades.takeSavepoints(versions(), spec.assume())
             || trial.backends().takeCanonicalSavepoints(versions())
         ? Savepoints.REQUIRED
         : Savepoints.POSSIBLE;
@@ -138,6 +138,7 @@ final class FlinkEngine implements Engine {
     versions().forEach(version -> version.own().report(hazards));
     reportReleases(hazards);
     trial.backends().report(versions(), hazards);
+    UnalignedUpgrades.report(versions(), hazards);
     if (trial.shortcuts()) {
       hazards.untested(Shortcuts.gap());
     }

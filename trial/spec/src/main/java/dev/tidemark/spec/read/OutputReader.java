@@ -126,7 +126,7 @@ public final class OutputReader {
   }
 
   private Output output(String name, Node node, Holds holds) {
-    WireReader reader = new WireReader(node, node.at("schema"), inputWire.format(), folder);
+    WireReader reader = new WireReader(node, node.at("schema"), usualFormat(node), folder);
     Wire wire = reader.wire();
     if (wire.format() == Wire.Format.CODEC && wire.codec() == null) {
       wire = new Wire(wire.format(), null, inputWire.codec());
@@ -202,6 +202,14 @@ public final class OutputReader {
         spelling(node),
         summed(node),
         writes(node));
+  }
+
+  /** A model or a query needs a row's fields, and plain Avro has none without a schema. */
+  private Wire.Format usualFormat(Node output) {
+    boolean predicted = contract.at("model").given() || output.at("query").given();
+    return predicted && inputWire.format() == Wire.Format.AVRO && !output.at("schema").given()
+        ? Wire.Format.JSON
+        : inputWire.format();
   }
 
   private Contract.@Nullable Writes writes(Node output) {

@@ -1,0 +1,44 @@
+package dev.tidemark.dist.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.verdict.Outcome;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A new release may be given the records that the old one had in flight. */
+class UnalignedUpgradesIT {
+  private static final String BY_SAVEPOINT = "assume.savepoint-upgrades=true";
+
+  @TempDir Path folder;
+
+  @Test
+  void aReleaseThatMisreadsThemFailsUnlessItStartsFromASavepoint() throws Exception {
+    assertThat(run("sent-in-mills", 8).verdicts()).anyMatch(each -> each.outcome() == Outcome.FAIL);
+    run("sent-in-mills", 8, BY_SAVEPOINT).assertEachTrialPasses();
+    run("sent-in-cents", 8, "pipeline.options.release=2").assertEachTrialPasses();
+  }
+
+  @Test
+  void oneWithOtherTasksMustSayThatItDoes() throws Exception {
+    assertThat(run("first", 1).verdicts().get(0).reason()).contains("savepoint-upgrades: true");
+    run("first", 1, BY_SAVEPOINT).assertEachTrialPasses();
+  }
+
+  private TimeRun run(String release, int seeds, String... sets) throws Exception {
+    Stream<String> unaligned =
+        Stream.of(
+            "pipeline.configuration.execution.checkpointing.unaligned.enabled=true",
+            "faults.pinned=[{kind: upgrade, point: any-time, at: 15m}]",
+            "faults.exclude=[rescale]");
+    return TimeRun.of(
+        folder,
+        Files.readString(new Releases(folder, "2.3").spec(release, "sent-in-cents")),
+        LongStream.range(0, seeds),
+        Stream.concat(unaligned, Stream.of(sets)).toArray(String[]::new));
+  }
+}
