@@ -1,13 +1,15 @@
 # No trial need merge two sessions under a query
 
-Status: open.
+Status: fixed in 0.10.0.
 
 **Found by** a model, testing the connectors.
 
-**How it shows.** An `AggregateFunction` whose `merge` returns null passes 16 of 16 trials, with its values called proved. About one trial in 100 fails.
+**How it showed.** An `AggregateFunction` whose `merge` returns null passes 16 of 16 trials, with its values called proved. About one trial in 100 fails.
 
 **Cause.** A query has no late events, no event is aimed between two open sessions, and no target asks for a merge.
 
-**What is left.** No fix has been tried yet. It needs three aimed events of an otherwise silent key, as `BoundPairs` aims pairs, and a target.
+**Fix.** `SessionBridges` aims three events in each trial whose span holds the gap. It keeps one key silent for just over the gap, and then sends two of its events out of order, within the allowed disorder. The job fails 16 of 16 trials.
 
-**Test.** `checks/open-bugs/run connectors/session-merge-is-never-asked-for`.
+**What is left.** No target asks for the merge. None is aimed if the input allows no disorder, if it is a sample or has lives, or if the sessions go by another field than the input's key.
+
+**Test.** `ConditionsTest.anEventInTimeJoinsTwoSessionsOfItsKey`.

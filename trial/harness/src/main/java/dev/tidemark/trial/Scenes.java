@@ -331,7 +331,11 @@ final class Scenes {
     List<Target> targets = new ArrayList<>();
     targets.add(ofTheRun(true));
     for (Played each : played) {
-      String first = all.mutants().get(each.entry.tells().get(0));
+      String first =
+          each.entry.tells().stream()
+              .findFirst()
+              .map(all.mutants()::get)
+              .orElse("with nulls in " + String.join(", ", each.entry.scene().nulled()));
       if (!each.wasJudged() && !spec.assume().has(Assumption.UNREACHED_BOUNDARIES, first)) {
         targets.add(unplayed(first, each.verdict));
       }
@@ -396,7 +400,7 @@ final class Scenes {
             .formatted(scene.events());
     if (!scene.nulled().isEmpty()) {
       return found
-          + " A query takes care of nulls in %s, so the scene had some. If production has none, describe each such field, or declare its column NOT NULL."
+          + " The tables allow nulls in %s, so the scene had some. If production has none, describe each such field, or declare its column NOT NULL."
               .formatted(String.join(", ", scene.nulled()));
     }
     return scene.freed() == null

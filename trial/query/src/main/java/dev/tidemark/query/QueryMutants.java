@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -145,6 +146,23 @@ public final class QueryMutants implements Mutants {
         return told;
       } catch (SQLException unfit) {
         return new BitSet();
+      }
+    };
+  }
+
+  @Override
+  public BooleanSupplier admit(SceneEvents scene) {
+    TrueEvents events = new TrueEvents(spec.contract(), scene.workload(), onStep);
+    return () -> {
+      try {
+        for (String output : queries.keySet()) {
+          if (rowsOf(output, queryOf(output).program, events).lacksAKey()) {
+            return false;
+          }
+        }
+        return true;
+      } catch (SQLException unfit) {
+        return false;
       }
     };
   }

@@ -179,6 +179,22 @@ class ArithmeticTest {
     assertThat(values).containsOnly(text);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"r > 1 OR r < 1", "1 < r OR r <= 1 OR n = 3", "r > 1.5 AND r <> 7.5"})
+  void aQueryStopsAtANaNIfFlinkMayMergeItsComparisons(String condition) throws SQLException {
+    String query = "SELECT n AS v FROM (SELECT n, SQRT(%s * big) AS r FROM t) WHERE " + condition;
+
+    assertThatThrownBy(() -> run(query.formatted("-1e0"))).hasMessageContaining("at NaN");
+    assertThat(run(query.formatted("1e0"))).hasSize(60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"r > 2 OR r < 1", "r BETWEEN 1 AND 5"})
+  void butNotIfTheirRangesStay(String condition) throws SQLException {
+    assertThat(run("SELECT n AS v FROM (SELECT n, SQRT(-1e0 * big) AS r FROM t) WHERE " + condition))
+        .isEmpty();
+  }
+
   @Test
   void aTimestampForATableIsItsMilliseconds() throws SQLException {
     assertThat(run("SELECT ts AS v FROM t")).isEqualTo(column("ts").toList());

@@ -13,7 +13,12 @@ import dev.tidemark.workload.durations.Durations;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import dev.tidemark.workload.events.Event;
+import dev.tidemark.workload.events.EventIds;
+import dev.tidemark.workload.events.Workload;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -254,6 +259,35 @@ class ConditionsTest {
     assertThat(met.gaps)
         .extracting(Scope.Gap::what)
         .containsExactly("LIKE(desk, 'TEST%') in the query of out");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 20, 500})
+  void anEventInTimeJoinsTwoSessionsOfItsKey(int keys) {
+    String sql =
+        "SELECT k, COUNT(*) AS n FROM TABLE(SESSION(TABLE o PARTITION BY k, DESCRIPTOR(ts), INTERVAL '30' MINUTE)) GROUP BY k, window_start, window_end";
+    Trial trial = Trial.of(sql, "workload.keys=" + keys, "workload.inputs.o.partitions=1");
+    Map<Long, TreeSet<Long>> timesByKey = new HashMap<>();
+    List<Long> bridges = new ArrayList<>();
+    long newest = Long.MIN_VALUE / 2;
+
+    Workload workload = trial.scenario().workload();
+    Event event = workload.newEvent();
+    for (int offset = 0; offset < workload.length(0, 0); offset++) {
+      workload.load(EventIds.of(0, 0, offset), event);
+      TreeSet<Long> times = timesByKey.computeIfAbsent(event.key, first -> new TreeSet<>());
+      Long before = times.floor(event.time);
+      Long after = times.ceiling(event.time);
+      if (before != null && after != null && after - before > 1_800_000
+          && event.time - before < 1_800_000 && after - event.time < 1_800_000) {
+        bridges.add(event.time);
+      }
+      times.add(event.time);
+      assertThat(event.time).isGreaterThanOrEqualTo(newest - 5_000);
+      newest = Math.max(newest, event.time);
+    }
+
+    assertThat(bridges).isNotEmpty();
   }
 
   @Test

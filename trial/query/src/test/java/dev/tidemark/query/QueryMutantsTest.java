@@ -225,13 +225,12 @@ class QueryMutantsTest {
   }
 
   @Test
-  void aColumnHasNoNullsIfNoMutantNeedsThem_andTheResultSaysSo(@TempDir Path folder)
-      throws IOException {
+  void aColumnHasNullsThoughNoMutantNeedsThem(@TempDir Path folder) throws IOException {
     String sql = "SELECT k, city AS n FROM o WHERE (qty > 500) IS NOT TRUE AND lots < 900";
     Searched right = Searched.of(ofAScript(folder, sql));
 
-    assertThat(right.scenes()).flatMap(Scene::nulled).containsExactly("o.qty");
-    assertThat(right.programme.notMeasured()).singleElement().asString().contains("o.city, o.lots");
+    assertThat(right.scenes()).flatMap(Scene::nulled).contains("o.qty", "o.city", "o.lots");
+    assertThat(right.programme.notMeasured()).isEmpty();
   }
 
   @Test
@@ -248,7 +247,11 @@ class QueryMutantsTest {
                 "contract.outputs.out.guarantee=upsert",
                 "contract.outputs.out.key=[k, n]"));
 
-    assertThat(right.scenes()).isNotEmpty().flatMap(Scene::nulled).isEmpty();
+    assertThat(right.scenes())
+        .isNotEmpty()
+        .flatMap(Scene::nulled)
+        .doesNotContain("o.k", "o.qty", "o.never", "o.city");
+    assertThat(right.programme.notMeasured()).singleElement().asString().contains("nulls in o.city");
     assertThat(right.survivors()).anyMatch(name -> name.contains("IS NOT TRUE -> NOT"));
   }
 

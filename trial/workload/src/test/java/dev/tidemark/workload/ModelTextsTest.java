@@ -11,6 +11,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Events have the texts that a model tests their fields for. */
 class ModelTextsTest {
@@ -46,6 +48,26 @@ class ModelTextsTest {
       note("empty", Stream.of(memo).anyMatch(String::isEmpty), context);
       note("cut", trade.getString("isin").substring(0, 2).equals("XS"), context);
     }
+  }
+
+  /** Emits whether a currency is three capitals. */
+  public static final class Currencies implements SequentialModel {
+    @Override
+    public void onEvent(String input, Values trade, Context context) {
+      note("valid", trade.getString("currency").matches("[A-Z]{3}"), context);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"string, 1", "'[eur, EURO]', 1", "'[eur, EUR]', 0"})
+  void aRegularExpressionMustMatchSomeText(String currencies, int owed) {
+    Scenario scenario =
+        new RulesOfModels(Currencies.class).scenario(0, FIELDS + "currency=" + currencies);
+
+    assertThat(scenario.formulas().targets())
+        .filteredOn(target -> !target.met())
+        .hasSize(owed)
+        .allMatch(target -> target.what().startsWith("the model's regular expression at"));
   }
 
   private Scenario scenario(int seed, String side) {

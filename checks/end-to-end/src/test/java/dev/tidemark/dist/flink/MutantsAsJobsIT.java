@@ -163,6 +163,19 @@ class MutantsAsJobsIT {
         .isEqualTo(Outcome.PASS);
   }
 
+  @Test
+  void soDoesOneWhoseQueryNeverTestsForThem() throws IOException {
+    String sql = "SELECT k, ts AS since, CAST(CASE WHEN %s END AS BIGINT) AS n FROM orders";
+    String right = sql.formatted("v > 500 THEN 0 ELSE 1");
+    String contract = BY_QUERY.formatted(right);
+
+    Verdict failed = verdictOf(sql.formatted("v <= 500 THEN 1 ELSE 0"), contract);
+
+    assertThat(failed.outcome()).isEqualTo(Outcome.FAIL);
+    assertThat(failed.findings().get(0).message()).contains("nulls in orders.v");
+    assertThat(verdictOf(right, contract).outcome()).isEqualTo(Outcome.PASS);
+  }
+
   private static String sqlOf(Contract contract) {
     return new DrawnContract(
             requireNonNull(requireNonNull(contract.outputs().get("totals")).fields().get("n")),

@@ -116,12 +116,12 @@ public final class Releases {
             + " state.update(total.amount); balances.put(key, total.amount); out.collect(total);");
   }
 
-  /** A job whose totals have another unit between its last two tasks. */
+  /** A job whose events have another unit between two tasks. A guard would align them. */
   private static Map<String, String> sending(int unit) {
     String scaled = ".map(row -> { Row own = row.copy(); own.amount %s= " + unit + "; return own; })";
     return Map.of(
-        "/*after*/",
-        "totals = totals%s.keyBy(row -> row.key)%s;"
+        "Guards.of(events.keyBy(row -> row.key), \"guard\")",
+        "events%s.keyBy(row -> row.key)%s.keyBy(row -> row.key)"
             .formatted(scaled.formatted("*"), scaled.formatted("/")));
   }
 

@@ -18,9 +18,9 @@ class UnalignedUpgradesIT {
 
   @Test
   void aReleaseThatMisreadsThemFailsUnlessItStartsFromASavepoint() throws Exception {
-    assertThat(run("sent-in-mills", 8).verdicts()).anyMatch(each -> each.outcome() == Outcome.FAIL);
-    run("sent-in-mills", 8, BY_SAVEPOINT).assertEachTrialPasses();
-    run("sent-in-cents", 8, "pipeline.options.release=2").assertEachTrialPasses();
+    assertThat(run("sent-in-mills", 16).verdicts()).anyMatch(each -> each.outcome() == Outcome.FAIL);
+    run("sent-in-mills", 16, BY_SAVEPOINT).assertEachTrialPasses();
+    run("sent-in-cents", 16, "pipeline.options.release=2").assertEachTrialPasses();
   }
 
   @Test
@@ -33,7 +33,7 @@ class UnalignedUpgradesIT {
     Stream<String> unaligned =
         Stream.of(
             "pipeline.configuration.execution.checkpointing.unaligned.enabled=true",
-            "faults.pinned=[{kind: upgrade, point: any-time, at: 15m}]",
+            "assume.no-too-late-after-restore=true",
             "faults.exclude=[rescale]");
     return TimeRun.of(
         folder,

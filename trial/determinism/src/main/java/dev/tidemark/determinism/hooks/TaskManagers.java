@@ -33,6 +33,7 @@ public final class TaskManagers {
   private static boolean several;
   private static boolean onSecond;
   private static boolean inTask;
+  private static boolean clockWasRead;
 
   private TaskManagers() {}
 
@@ -43,6 +44,7 @@ public final class TaskManagers {
     latestMillisByClass.clear();
     onSecond = false;
     inTask = false;
+    clockWasRead = false;
   }
 
   public static void enter(int task, int subtask) {
@@ -61,6 +63,7 @@ public final class TaskManagers {
 
   /** The job's own code is about to read the time of day, from the JDK or from Flink. */
   public static void beforeMillis() {
+    clockWasRead |= inTask;
     World trial = Control.trial();
     if (trial != null && several && inTask) {
       trial.mayTick();
@@ -79,6 +82,11 @@ public final class TaskManagers {
       latestMillisByClass.put(
           type, trial.catchUp(latestMillisByClass.getOrDefault(type, LONG_AGO)));
     }
+  }
+
+  /** Whether the job's own code has read the time of day in a task of this process. */
+  public static boolean clockWasRead() {
+    return clockWasRead;
   }
 
   public static void enterSharedCode(String type) {

@@ -9,6 +9,9 @@ import dev.tidemark.workload.draw.Pairing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.calcite.rel.core.TableFunctionScan;
+import org.apache.calcite.sql.SqlSessionTableFunction;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rex.RexBuilder;
@@ -54,7 +57,20 @@ public final class QueryNeeds {
     QueryNeeds needs = new QueryNeeds(contract, output, ofAScript);
     Terms.stepsOf(plan).forEach(needs::add);
     needs.wanted.addAll(needs.respelled);
-    return new Needs(needs.pairings, needs.wanted);
+    return new Needs(
+        needs.pairings,
+        needs.wanted,
+        Terms.stepsOf(plan).flatMap(QueryNeeds::sessionGapOf).toList());
+  }
+
+  private static Stream<Long> sessionGapOf(RelNode step) {
+    return step instanceof TableFunctionScan scan
+            && scan.getCall() instanceof RexCall call
+            && call.getOperator() instanceof SqlSessionTableFunction
+        ? call.getOperands().stream()
+            .filter(each -> each instanceof RexLiteral && SqlTypeUtil.isInterval(each.getType()))
+            .flatMap(gap -> Stream.ofNullable(((RexLiteral) gap).getValueAs(Long.class)))
+        : Stream.empty();
   }
 
   private void add(RelNode step) {

@@ -1,6 +1,11 @@
 package dev.tidemark.query.sql;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.plan.RelOptPredicateList;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Filter;
@@ -16,6 +21,9 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 /**
  * Flink's planner simplifies a condition as if any two numbers were in order, and so turns {@code
  * NOT (x > 1)} into {@code x <= 1}. That changes what becomes of a NaN, so a query does the same.
+ *
+ * <p>It also merges several comparisons with constants into ranges, as it does {@code x > 1 OR x <
+ * 1} into {@code x <> 1}. Whether it does depends on the plan, so there a query stops at a NaN.
  */
 final class FloatConditions {
   private FloatConditions() {}
@@ -43,8 +51,63 @@ final class FloatConditions {
     RexSimplify rules =
         new RexSimplify(
             rex, RelOptPredicateList.EMPTY, (builder, constants, into) -> into.addAll(constants));
-    return RexUtil.flatten(
-        rex, RexUtil.expandSearch(rex, null, rules.simplifyUnknownAsFalse(condition)));
+    // These rules merge some ranges themselves, and show others only once a NOT is gone.
+    RexNode simple =
+        RexUtil.flatten(
+            rex, RexUtil.expandSearch(rex, null, rules.simplifyUnknownAsFalse(stoppingAtNaN(condition, rex))));
+    return RexUtil.flatten(rex, stoppingAtNaN(simple, rex));
+  }
+
+  private static RexNode stoppingAtNaN(RexNode condition, RexBuilder rex) {
+    if (!(condition instanceof RexCall call) || !call.isA(List.of(SqlKind.AND, SqlKind.OR))) {
+      return condition;
+    }
+    Calls calls = new Calls(rex);
+    List<Bound> bounds = call.getOperands().stream().flatMap(Bound::of).toList();
+    List<RexNode> all = new ArrayList<>();
+    bounds.stream()
+        .filter(one -> bounds.stream().anyMatch(other -> one.mergesWith(other, call.getKind())))
+        .map(bound -> calls.as(SqlTypeName.DOUBLE, bound.value))
+        .distinct()
+        .map(x -> calls.of(Operators.class, "hasAPlace", calls.type(SqlTypeName.BOOLEAN, x.getType()), x))
+        .forEach(test -> all.add(rex.makeCall(SqlStdOperatorTable.IS_NOT_FALSE, test)));
+    all.add(
+        call.clone(
+            call.getType(),
+            call.getOperands().stream().map(each -> stoppingAtNaN(each, rex)).toList()));
+    return all.size() == 1 ? all.get(0) : rex.makeCall(SqlStdOperatorTable.AND, all);
+  }
+
+  /** A comparison of a float with a constant, which stands on the right. */
+  private record Bound(RexNode value, SqlKind kind, double constant) {
+    static Stream<Bound> of(RexNode test) {
+      if (!(test instanceof RexCall call) || !call.isA(SqlKind.BINARY_COMPARISON)) {
+        return Stream.empty();
+      }
+      List<RexNode> sides = call.getOperands();
+      return Stream.concat(
+          of(sides.get(0), call.getKind(), sides.get(1)),
+          of(sides.get(1), call.getKind().reverse(), sides.get(0)));
+    }
+
+    private static Stream<Bound> of(RexNode value, SqlKind kind, RexNode other) {
+      return SqlTypeUtil.isApproximateNumeric(value.getType())
+              && RexUtil.removeCast(other) instanceof RexLiteral literal
+              && literal.getValue() instanceof Number number
+          ? Stream.of(new Bound(value, kind, number.doubleValue()))
+          : Stream.empty();
+    }
+
+    /** Whether the two can become a test of another kind: for all values, or all but some. */
+    boolean mergesWith(Bound other, SqlKind junction) {
+      boolean meet =
+          junction == SqlKind.OR
+              && (kind == SqlKind.GREATER_THAN || kind == SqlKind.GREATER_THAN_OR_EQUAL)
+              && (other.kind == SqlKind.LESS_THAN || other.kind == SqlKind.LESS_THAN_OR_EQUAL)
+              && constant <= other.constant;
+      return value.equals(other.value)
+          && (meet || (kind == SqlKind.NOT_EQUALS && other.kind != SqlKind.NOT_EQUALS));
+    }
   }
 
   private static boolean ordersFloats(RexNode condition) {

@@ -27,6 +27,15 @@ public final class Operators {
     return order(left, right) > 0 ? right : left;
   }
 
+  /** See {@link FloatConditions}. */
+  public static boolean hasAPlace(double value) {
+    if (Double.isNaN(value)) {
+      throw new IllegalArgumentException(
+          "a condition compares one double with several constants, and at NaN Flink's answer depends on its plan. Keep NaN from it, as with NULLIF(divisor, 0)");
+    }
+    return true;
+  }
+
   /**
    * Flink takes a timestamp apart by dividing towards zero. So before 1970 it has no right answer,
    * but at midnight. A job with Flink's answer and one with the true one may both be meant.

@@ -35,7 +35,7 @@ public interface Events {
      * Whether an event may be given another key or time, which those of a table or a history may
      * not.
      */
-    boolean mayMove() {
+    public boolean mayMove() {
       return !isTable() && !rules.hasHistories();
     }
   }

@@ -12,9 +12,10 @@ import java.util.Map;
  *
  * @param drawn by input and field, those that become values of a field whose texts nobody stated
  * @param unmet the names of those that no event has
+ * @param unmatched the lines with a regular expression that no event's text matches
  */
-public record ModelTexts(Map<List<String>, List<String>> drawn, List<String> unmet) {
-  public static final ModelTexts NONE = new ModelTexts(Map.of(), List.of());
+public record ModelTexts(Map<List<String>, List<String>> drawn, List<String> unmet, List<String> unmatched) {
+  public static final ModelTexts NONE = new ModelTexts(Map.of(), List.of(), List.of());
 
   /** These, and what the models ask of some events that have these. */
   public ModelTexts andThoseAskedOf(Events events, Contract contract, Aims aims, ClassLoader code) {

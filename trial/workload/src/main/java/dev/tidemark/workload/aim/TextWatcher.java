@@ -48,6 +48,9 @@ final class TextWatcher implements Watcher {
   /** By name, of the tests that no text is added for. */
   private final Map<String, Boolean> met = new TreeMap<>();
 
+  /** By line, of the regular expressions. */
+  private final Map<String, Boolean> matched = new TreeMap<>();
+
   TextWatcher(Contract contract, Map<List<String>, List<String>> known) {
     this.known = known;
     inputs = contract.inputs().keySet();
@@ -77,12 +80,16 @@ final class TextWatcher implements Watcher {
       if (test == TextTest.DROPS_CASE || test == TextTest.DROPS_SPACES) {
         continue;
       }
-      if (each.field.ceiling() == 0 || test == TextTest.MATCHES) {
+      if (each.field.ceiling() == 0 || test.hasAPattern()) {
         String name = "the model's test for '%s' at %s".formatted(constant, place.line());
         boolean held =
             Stream.concat(Stream.of(text), each.field.symbols().stream())
                 .anyMatch(value -> holds(value, test, constant));
-        met.merge(name, held, Boolean::logicalOr);
+        if (test.hasAPattern()) {
+          matched.merge(place.line(), held, Boolean::logicalOr);
+        } else {
+          met.merge(name, held, Boolean::logicalOr);
+        }
       } else if (!holds(text, test, constant)) {
         String rest = each.isCutTo(text) ? each.field.pattern().substring(text.length()) : "";
         each.texts.add(constant + rest.replace('#', '0'));
@@ -96,7 +103,8 @@ final class TextWatcher implements Watcher {
   private static boolean holds(String text, TextTest test, String constant) {
     return switch (test) {
       case HAS_PART -> text.contains(constant);
-      case MATCHES -> Pattern.compile(constant).matcher(text).find();
+      case MATCHES -> text.matches(constant);
+      case HAS_MATCH -> Pattern.compile(constant).matcher(text).find();
       case EQUALS_IN_ANY_CASE -> text.equalsIgnoreCase(constant);
       default -> text.equals(constant);
     };
@@ -121,8 +129,10 @@ final class TextWatcher implements Watcher {
         drawn.put(name, List.copyOf(texts));
       }
     }
-    return new ModelTexts(
-        Map.copyOf(drawn),
-        met.entrySet().stream().filter(test -> !test.getValue()).map(Map.Entry::getKey).toList());
+    return new ModelTexts(Map.copyOf(drawn), neverTrue(met), neverTrue(matched));
+  }
+
+  private static List<String> neverTrue(Map<String, Boolean> tests) {
+    return tests.entrySet().stream().filter(test -> !test.getValue()).map(Map.Entry::getKey).toList();
   }
 }

@@ -5,8 +5,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** What the events must have, or a contract's joins and tests would always come out one way. */
-public record Needs(List<Pairing> pairings, List<Wanted> wanted) {
+/**
+ * What the events must have, or a contract's joins and tests would always come out one way.
+ *
+ * @param sessionGapsMillis those of a query's sessions, of which two must merge
+ */
+public record Needs(List<Pairing> pairings, List<Wanted> wanted, List<Long> sessionGapsMillis) {
 
   /** A field of an input. */
   public record Place(String input, String field) {}
@@ -23,7 +27,8 @@ public record Needs(List<Pairing> pairings, List<Wanted> wanted) {
   public static Needs allOf(Collection<Needs> some) {
     return new Needs(
         some.stream().flatMap(each -> each.pairings.stream()).distinct().toList(),
-        some.stream().flatMap(each -> each.wanted.stream()).distinct().toList());
+        some.stream().flatMap(each -> each.wanted.stream()).distinct().toList(),
+        some.stream().flatMap(each -> each.sessionGapsMillis.stream()).distinct().toList());
   }
 
   /** Whether it is joined with another input. */

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -37,6 +38,11 @@ public interface Mutants {
    * asked for afterwards, outside it.
    */
   Supplier<BitSet> toldApartBy(SceneEvents events, BitSet asked);
+
+  /** Whether a right job could pass on these events. It is asked as {@link #toldApartBy} is. */
+  default BooleanSupplier admit(SceneEvents events) {
+    return () -> true;
+  }
 
   /** Such as {@code ABS(qty) -> qty in the query of totals}. */
   static String nameOf(String right, String wrong, String place) {

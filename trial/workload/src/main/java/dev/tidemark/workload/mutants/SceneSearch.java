@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +112,8 @@ public final class SceneSearch {
     List<String> neverNull = new ArrayList<>(Variation.neverNull(spec.contract(), constants));
     tryAll(AIMED, false, null);
     // A blind search cannot keep away from what the spec says that production never reaches.
-    if (!spec.assume().taken().containsKey(Assumption.UNREACHED_BOUNDARIES.toString())) {
+    boolean blind = !spec.assume().taken().containsKey(Assumption.UNREACHED_BOUNDARIES.toString());
+    if (blind) {
       tryAll(VARIED, true, null);
       if (spec.workload().mayHave(Edge.MET_CONDITIONS)) {
         Variation.openFields(spec.contract(), constants)
@@ -125,6 +127,11 @@ public final class SceneSearch {
     }
     List<String> notMeasured = new ArrayList<>(mutants.notMeasured());
     found.forEach(each -> neverNull.removeAll(each.scene.nulled()));
+    // Nothing says whether an output with no query would get a row that its sink refuses.
+    boolean allQueried = spec.contract().queried().size() == spec.contract().outputs().size();
+    if (blind && allQueried && spec.workload().mayHave(Edge.MET_CONDITIONS)) {
+      neverNull.removeAll(addNullsIn(neverNull));
+    }
     if (!neverNull.isEmpty()) {
       notMeasured.add(
           "nulls in %s (if production has some, describe the field with 'or null')"
@@ -167,6 +174,43 @@ public final class SceneSearch {
       tryAll(NULLED, true, null, telling.stream().flatMap(List::stream).distinct().toList());
       telling.forEach(some -> tryAll(NULLED, true, null, some));
     }
+  }
+
+  /**
+   * A query gives every null a meaning, also where no mutant turns on it, and a job may give it
+   * another. Returns those of the fields that a further scene has nulls in.
+   */
+  private List<String> addNullsIn(List<String> fields) {
+    Scene plain = firstOf(NULLED.get(0), false);
+    List<String> nulled = new ArrayList<>(fields);
+    if (!nulled.isEmpty() && !isAdmitted(plain.withNullsIn(nulled))) {
+      nulled.clear();
+      for (String field : fields) {
+        nulled.add(field);
+        if (!isAdmitted(plain.withNullsIn(nulled))) {
+          nulled.remove(field);
+        }
+      }
+    }
+    if (!nulled.isEmpty()) {
+      found.add(new Found(plain.withNullsIn(nulled), new BitSet()));
+    }
+    return nulled;
+  }
+
+  private boolean isAdmitted(Scene scene) {
+    onStep.run();
+    Scenarios scenarios = scenariosFor(scene);
+    return userCode
+        .run(loader -> scenarios.eventsOf(scene, loader).map(mutants::admit))
+        .filter(BooleanSupplier::getAsBoolean)
+        .isPresent();
+  }
+
+  private Scenarios scenariosFor(Scene scene) {
+    return bySize.computeIfAbsent(
+        List.of(scene.drawn(0, null), scene.appliedTo(spec.contract())),
+        any -> scenariosOf.apply(scene.appliedTo(spec)));
   }
 
   private BitSet toldByNullsIn(List<String> fields, BitSet asked) {
@@ -229,10 +273,7 @@ public final class SceneSearch {
   private BitSet toldBy(Scene scene, BitSet asked) {
     onStep.run();
     steps += scene.events() * (asked.cardinality() + 2L);
-    Scenarios scenarios =
-        bySize.computeIfAbsent(
-            List.of(scene.drawn(0, null), scene.appliedTo(spec.contract())),
-            any -> scenariosOf.apply(scene.appliedTo(spec)));
+    Scenarios scenarios = scenariosFor(scene);
     Supplier<BitSet> answer =
         userCode.run(
             loader ->

@@ -14,7 +14,9 @@ public enum TextTest {
   IS_EMPTY("isEmpty isBlank"),
   DROPS_CASE("toUpperCase toLowerCase"),
   DROPS_SPACES("trim strip"),
-  MATCHES("matches matcher");
+  MATCHES("matches"),
+  /** The matcher may be asked for the whole text or a part, so a part will do. */
+  HAS_MATCH("matcher");
 
   private static final Map<String, TextTest> BY_METHOD = new HashMap<>();
 
@@ -28,6 +30,10 @@ public enum TextTest {
 
   TextTest(String methods) {
     this.methods = methods;
+  }
+
+  public boolean hasAPattern() {
+    return this == MATCHES || this == HAS_MATCH;
   }
 
   static @Nullable TextTest of(String method) {

@@ -59,6 +59,10 @@ public final class FormulaScope {
                 .filter(this::isOwed)
                 .map(aim -> targetOf(model, aim, isMet(aim) || isExcused(aim))),
             inModels().filter(each -> each.state() != State.UNCERTAIN).map(each -> targetOf(each)),
+            model.texts().unmatched().stream()
+                .filter(line -> isAimed() && !model.spec().workload().cutDown())
+                .filter(line -> !model.spec().assume().has(Assumption.UNREACHED_BOUNDARIES, line))
+                .map(FormulaScope::unmatchedAt),
             histories.stream())
         .flatMap(some -> some)
         .toList();
@@ -142,6 +146,15 @@ public final class FormulaScope {
         "it has a total over several keys, and in the order that the job got, its sides were never equal (run more trials, give the input one partition, or reach the limit with other ranges or workload.events; if production never does, say assume: {%s: [\"%s\"]})"
             .formatted(Assumption.UNREACHED_BOUNDARIES, limit.line()),
         limit.state() == State.SHARED_MET);
+  }
+
+  /** A job with any other pattern that matches nothing would give the same rows. */
+  private static Target unmatchedAt(String line) {
+    return GapKind.BOUNDARY.target(
+        "the model's regular expression at " + line,
+        "no event's text matched it (list real values for the field; if none matches in production, say assume: {%s: [\"%s\"]})"
+            .formatted(Assumption.UNREACHED_BOUNDARIES, line),
+        false);
   }
 
   private static Target targetOf(Model model, Aim aim, boolean met) {

@@ -129,6 +129,11 @@ public final class SeededWorkload implements Workload {
       new BoundPairs(model, sources, forAiming(model))
           .draw(timeline.originMillis(), timeline.dice(16));
     }
+    if (variant == 0 && timeline.has(Edge.CROSSED_PAIRS)) {
+      for (long gapMillis : model.needs().sessionGapsMillis()) {
+        new SessionBridges(forAiming(model), gapMillis, timeline.dice(1_700)).draw(model::generates);
+      }
+    }
     Scene scene = model.spec().workload().scene();
     if (scene != null && scene.varied()) {
       new Variation(scene, model.constants(), texts)

@@ -20,7 +20,9 @@ import org.apache.flink.util.Collector;
  *   <li>"keeps" is what it remembers: each key's "total", the "ids" that it has seen, a minute's
  *       "last" amount, or the "latest" rate.
  *   <li>"forgets" is by which timers it drops that, "clock" or "event", once a key has been quiet
- *       for "after". With "resets", it writes 0 in its place.
+ *       for "after". With "resets", it writes 0 in its place. With "both", a short timer by
+ *       the clock also clears and restores it. With "reading" or "system", it has no timer and reads Flink's
+ *       clock or the JDK's.
  *   <li>"rebalanced" lets a key's records take several ways.
  *   <li>"upserts" gives the results a record key, and "audit" adds an output with every event.
  *   <li>"repeats" lists the outputs that are only at least once, and "skips" those that leave out
@@ -106,8 +108,24 @@ public final class MemoryJob {
       due = getRuntimeContext().getState(new ValueStateDescriptor<>("due", Long.class));
     }
 
+    void forgetIfDue(Context context) throws Exception {
+      if (timers.kind.equals("reading") || timers.kind.equals("system")) {
+        long now =
+            timers.kind.equals("system")
+                ? System.currentTimeMillis()
+                : context.timerService().currentProcessingTime();
+        if (due.value() != null && now > due.value()) {
+          kept.clear();
+        }
+        due.update(now + timers.afterMillis);
+      }
+    }
+
     void setTimer(Row row, Context context) throws Exception {
-      if (timers.kind.equals("clock")) {
+      if (timers.kind.equals("both")) {
+        context.timerService().registerProcessingTimeTimer(context.timerService().currentProcessingTime() + 10_000);
+      }
+      if (timers.kind.equals("clock") || timers.kind.equals("both")) {
         due.update(context.timerService().currentProcessingTime() + timers.afterMillis);
         context.timerService().registerProcessingTimeTimer(due.value());
       } else if (timers.kind.equals("event")) {
@@ -120,6 +138,10 @@ public final class MemoryJob {
     public void onTimer(long time, OnTimerContext context, Collector<Row> out) throws Exception {
       if (time == due.value()) {
         kept.update(timers.resets ? Long.valueOf(0) : null);
+      } else if (timers.kind.equals("both")) {
+        Long same = kept.value();
+        kept.clear();
+        kept.update(same);
       }
     }
   }
@@ -133,6 +155,7 @@ public final class MemoryJob {
 
     @Override
     public void processElement(Row row, Context context, Collector<Row> out) throws Exception {
+      forgetIfDue(context);
       kept.update((kept.value() == null ? 0 : kept.value()) + row.amount);
       out.collect(TimeSteps.total(row.key, 0, kept.value()));
       setTimer(row, context);

@@ -56,6 +56,7 @@ public final class Expiries {
     private final String operator;
     private long longestHoldMillis;
     private long longestSetMillis;
+    private long shortestSetMillis = Long.MAX_VALUE;
     private long longestLeftMillis = Long.MIN_VALUE;
     private boolean fired;
     private boolean firedInTime;
@@ -66,7 +67,9 @@ public final class Expiries {
     }
 
     void oneIsSet(long nowMillis, long dueMillis) {
-      longestSetMillis = Math.max(longestSetMillis, TimerLengths.length(dueMillis, nowMillis));
+      long lengthMillis = TimerLengths.length(dueMillis, nowMillis);
+      longestSetMillis = Math.max(longestSetMillis, lengthMillis);
+      shortestSetMillis = Math.min(shortestSetMillis, lengthMillis);
       if (dueMillis < nowMillis + LONGEST_WAIT_MILLIS) {
         latestDueMillis = Math.max(latestDueMillis, dueMillis);
         longestHoldMillis = Math.max(longestHoldMillis, Math.max(nowMillis, dueMillis) - nowMillis);
@@ -215,14 +218,20 @@ public final class Expiries {
 
   private long quietMillis() {
     return forgetting.entrySet().stream()
-        .filter(
-            each ->
-                each.getValue()
-                    .needsQuietKeys(
-                        longestTimerMillis(each.getKey()), timersOf(each.getKey()).anyLeft()))
-        .mapToLong(each -> longestTimerMillis(each.getKey()))
+        .mapToLong(each -> quietMillis(each.getKey(), each.getValue()))
         .max()
         .orElse(0);
+  }
+
+  private long quietMillis(Owner operator, Forgetting deeds) {
+    Timers timers = timersOf(operator);
+    long longest = longestTimerMillis(operator);
+    long shortest = Math.min(timers.shortestSetMillis, ownTimersOf(operator).shortestSetMillis());
+    // One that sets timers by the clock reads it for that, and those that repeat make a span dear.
+    boolean onlyReads = timers.longestSetMillis == 0 && repeats == 0;
+    return Math.max(
+        deeds.needsQuietKeys(shortest, longest, timers.anyLeft()) ? longest : 0,
+        onlyReads ? deeds.quietMillisByTheClock() : 0);
   }
 
   void aTimerSetsAnother() {

@@ -18,6 +18,9 @@ import java.util.stream.Stream;
  * stale, and fires to no effect, shows nothing.
  */
 final class Forgetting {
+  /** This lies between any two events, so among a hundred keys most pauses last for days. */
+  private static final long BY_THE_CLOCK_MILLIS = 3_600_000;
+
   /** What timers do to one state. */
   record Deed(String state, boolean clears) {}
 
@@ -38,6 +41,9 @@ final class Forgetting {
   private final Map<Deed, Course> courses =
       new TreeMap<>(Comparator.comparing(Deed::state).thenComparing(Deed::clears));
   private final TimerTrust trust;
+
+  /** It keeps state in a job that reads the clock, so it can forget a key without any timer. */
+  boolean mayForgetByTheClock;
 
   /** Whether records are sent again, and the spec does not say how late. */
   private final boolean resendsHaveNoBound;
@@ -82,11 +88,19 @@ final class Forgetting {
    *
    * @param anyLeft whether the trial has ended with timers that never fired
    */
-  boolean needsQuietKeys(long lengthMillis, boolean anyLeft) {
-    return !trust.covers(lengthMillis)
-        && (courses.isEmpty()
-            ? anyLeft
-            : courses.values().stream().anyMatch(each -> !each.metByARecord && !each.early));
+  boolean needsQuietKeys(long shortestMillis, long longestMillis, boolean anyLeft) {
+    // Nothing says which timer did a deed, and a short one's is no test of what a long one does.
+    boolean mayBeAShortOnes = !courses.isEmpty() && shortestMillis <= longestMillis / 2;
+    return !trust.covers(longestMillis)
+        && (mayBeAShortOnes
+            || (courses.isEmpty()
+                ? anyLeft
+                : courses.values().stream().anyMatch(each -> !each.metByARecord && !each.early)));
+  }
+
+  /** For how long keys must be quiet to show what it does by the clock alone, or 0. */
+  long quietMillisByTheClock() {
+    return mayForgetByTheClock && !trust.isNamed() ? BY_THE_CLOCK_MILLIS : 0;
   }
 
   /**

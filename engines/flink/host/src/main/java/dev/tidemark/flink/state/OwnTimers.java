@@ -52,6 +52,8 @@ final class OwnTimers {
   /** Lengths count from here, so that an event which is stamped far ahead makes none long. */
   private long latestTime = Long.MIN_VALUE;
 
+  private long shortestSetMillis = Long.MAX_VALUE;
+
   /** The operator has a record, a watermark or a timer of this time. */
   void timeReaches(long time) {
     latestTime = time == Long.MAX_VALUE ? latestTime : Math.max(latestTime, time);
@@ -62,6 +64,7 @@ final class OwnTimers {
    */
   void oneIsSet(@Nullable Object key, long time, @Nullable Set<TimerLine> firing, boolean inTime) {
     long lengthMillis = TimerLengths.length(time, latestTime);
+    shortestSetMillis = Math.min(shortestSetMillis, lengthMillis);
     long count = ++counts[Long.numberOfLeadingZeros(lengthMillis)];
     boolean traced = count <= ALWAYS_TRACED || !untested.isEmpty() || count % THEN_ONE_IN == 0;
     // The last of all is meant for the end, and fires no sooner in production.
@@ -115,6 +118,10 @@ final class OwnTimers {
           }
         });
     return own.keySet();
+  }
+
+  long shortestSetMillis() {
+    return shortestSetMillis;
   }
 
   /** Or 0 if it has set none. */

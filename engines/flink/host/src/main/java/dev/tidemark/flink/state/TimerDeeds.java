@@ -1,6 +1,7 @@
 package dev.tidemark.flink.state;
 
 import dev.tidemark.sim.spi.TaskHost;
+import dev.tidemark.determinism.hooks.TaskManagers;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -95,6 +96,9 @@ final class TimerDeeds {
     void isUsed(@Nullable Object entry) {
       if (!firing) {
         usedByRecords = true;
+        if (operator != null && TaskManagers.clockWasRead()) {
+          operator.mayForgetByTheClock = true;
+        }
         meet(entry);
       }
     }
