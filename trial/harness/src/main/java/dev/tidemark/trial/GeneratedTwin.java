@@ -8,8 +8,11 @@ import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.WorkloadSpec;
 import dev.tidemark.spec.contract.Contract;
 import dev.tidemark.trial.scope.Answers;
+import dev.tidemark.trial.scope.VersionGaps;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Ending;
+import dev.tidemark.verdict.Finding;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Proof;
 import dev.tidemark.verdict.Scope;
@@ -18,17 +21,14 @@ import dev.tidemark.verdict.Subject;
 import dev.tidemark.verdict.Target;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.durations.Stated;
-import dev.tidemark.trial.scope.VersionGaps;
-import dev.tidemark.verdict.Finding;
-import dev.tidemark.verdict.GapKind;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
-import java.util.function.Predicate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -133,17 +133,16 @@ final class GeneratedTwin {
       return ended(
           own,
           OTHER_VERSION
-              + tried.findings().stream()
-                  .findFirst()
-                  .map(Finding::message)
-                  .orElse(tried.reason()));
+              + tried.findings().stream().findFirst().map(Finding::message).orElse(tried.reason()));
     }
     Set<Subject> subjects = lacking.stream().map(Scope.Gap::subject).collect(Collectors.toSet());
     return without(own, gap -> subjects.contains(gap.subject()))
         .withCells(new Scope(List.of(), VersionGaps.ofLogs(spec, read), null).cells());
   }
 
-  /** It proves no values unless the twin has passed the scenes, and has done what the logs missed. */
+  /**
+   * It proves no values unless the twin has passed the scenes, and has done what the logs missed.
+   */
   private Verdict withValues(
       Verdict passed,
       KnownSigns known,

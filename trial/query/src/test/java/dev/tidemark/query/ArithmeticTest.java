@@ -191,7 +191,8 @@ class ArithmeticTest {
   @ParameterizedTest
   @ValueSource(strings = {"r > 2 OR r < 1", "r BETWEEN 1 AND 5"})
   void butNotIfTheirRangesStay(String condition) throws SQLException {
-    assertThat(run("SELECT n AS v FROM (SELECT n, SQRT(-1e0 * big) AS r FROM t) WHERE " + condition))
+    assertThat(
+            run("SELECT n AS v FROM (SELECT n, SQRT(-1e0 * big) AS r FROM t) WHERE " + condition))
         .isEmpty();
   }
 

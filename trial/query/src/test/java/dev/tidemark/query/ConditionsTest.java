@@ -10,16 +10,16 @@ import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Scenarios;
 import dev.tidemark.workload.code.Reach;
 import dev.tidemark.workload.durations.Durations;
+import dev.tidemark.workload.events.Event;
+import dev.tidemark.workload.events.EventIds;
+import dev.tidemark.workload.events.Workload;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import dev.tidemark.workload.events.Event;
-import dev.tidemark.workload.events.EventIds;
-import dev.tidemark.workload.events.Workload;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.Map;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -278,8 +278,11 @@ class ConditionsTest {
       TreeSet<Long> times = timesByKey.computeIfAbsent(event.key, first -> new TreeSet<>());
       Long before = times.floor(event.time);
       Long after = times.ceiling(event.time);
-      if (before != null && after != null && after - before > 1_800_000
-          && event.time - before < 1_800_000 && after - event.time < 1_800_000) {
+      if (before != null
+          && after != null
+          && after - before > 1_800_000
+          && event.time - before < 1_800_000
+          && after - event.time < 1_800_000) {
         bridges.add(event.time);
       }
       times.add(event.time);

@@ -251,7 +251,10 @@ class QueryMutantsTest {
         .isNotEmpty()
         .flatMap(Scene::nulled)
         .doesNotContain("o.k", "o.qty", "o.never", "o.city");
-    assertThat(right.programme.notMeasured()).singleElement().asString().contains("nulls in o.city");
+    assertThat(right.programme.notMeasured())
+        .singleElement()
+        .asString()
+        .contains("nulls in o.city");
     assertThat(right.survivors()).anyMatch(name -> name.contains("IS NOT TRUE -> NOT"));
   }
 

@@ -1,9 +1,9 @@
 package dev.tidemark.spec;
 
 import dev.tidemark.spec.WorkloadSpec.Feed;
-import dev.tidemark.spec.fields.Cell;
 import dev.tidemark.spec.contract.Contract;
 import dev.tidemark.spec.contract.Contract.Holds;
+import dev.tidemark.spec.fields.Cell;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

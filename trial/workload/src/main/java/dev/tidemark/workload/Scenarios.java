@@ -93,7 +93,8 @@ public final class Scenarios {
   public static Scenarios of(
       Spec spec, Map<String, List<String>> copied, Map<String, QuerySketch> sketches) {
     List<Needs> needs =
-        new ArrayList<>(List.of(new Needs(Pairing.ofStages(spec.contract()), List.of(), List.of())));
+        new ArrayList<>(
+            List.of(new Needs(Pairing.ofStages(spec.contract()), List.of(), List.of())));
     sketches.values().forEach(sketch -> needs.add(sketch.needs()));
     return of(spec, copied, sketches, Needs.allOf(needs));
   }

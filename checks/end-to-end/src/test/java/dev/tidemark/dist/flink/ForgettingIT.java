@@ -20,7 +20,14 @@ class ForgettingIT {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @CsvSource({"clock, PT1H, false", "event, PT6H, false", "clock, PT20M, true", "both, PT1H, false", "reading, PT1H, false", "system, PT24H, false"})
+  @CsvSource({
+    "clock, PT1H, false",
+    "event, PT6H, false",
+    "clock, PT20M, true",
+    "both, PT1H, false",
+    "reading, PT1H, false",
+    "system, PT24H, false"
+  })
   void aTotalThatIsForgottenFails_thoughEveryKeyIsBusy(String timer, String after, boolean resets)
       throws Exception {
     totals("forgets=" + timer, "after=" + after, "resets=" + resets)

@@ -170,8 +170,14 @@ class GapsIT {
       case VALUES_BEHIND_A_LOG -> {
         TimeRun stopped = ValuesBehindLogsIT.ofRealKeys(folder);
         String words = "no generated events have tried them";
-        check(words, stopped, ValuesBehindLogsIT.ofRealKeys(folder, "assume.sufficient-records=true"));
-        check(words, stopped, ValuesBehindLogsIT.ofRealKeys(folder, EVENTS + "fields.key=string real-# keys"));
+        check(
+            words,
+            stopped,
+            ValuesBehindLogsIT.ofRealKeys(folder, "assume.sufficient-records=true"));
+        check(
+            words,
+            stopped,
+            ValuesBehindLogsIT.ofRealKeys(folder, EVENTS + "fields.key=string real-# keys"));
       }
       case ROWS_ACROSS_UPGRADE ->
           check(

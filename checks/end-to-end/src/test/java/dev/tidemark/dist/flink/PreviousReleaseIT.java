@@ -41,7 +41,8 @@ class PreviousReleaseIT {
         .filteredOn(verdict -> verdict.outcome() != PASS)
         .hasSizeLessThanOrEqualTo(Math.max(1, verdicts.size() / 20));
     if (unaligned) {
-      assertThat(run(flink, "reshaped", checkpoints + true, BY_SAVEPOINT, "faults.exclude=[rescale]"))
+      assertThat(
+              run(flink, "reshaped", checkpoints + true, BY_SAVEPOINT, "faults.exclude=[rescale]"))
           .allMatch(verdict -> verdict.outcome() == PASS);
     }
     assertThat(verdicts)
@@ -50,7 +51,9 @@ class PreviousReleaseIT {
         .anyMatch(cell -> cell.endsWith("/upgrade"));
     // With unaligned checkpoints a rollback takes a savepoint, which the search's seldom get.
     List<Verdict> rolledBack =
-        unaligned ? run(flink, "reshaped", checkpoints + true, BY_SAVEPOINT, THERE_AND_BACK) : verdicts;
+        unaligned
+            ? run(flink, "reshaped", checkpoints + true, BY_SAVEPOINT, THERE_AND_BACK)
+            : verdicts;
     assertThat(rolledBack).allMatch(verdict -> verdict.outcome() == PASS);
     assertThat(rolledBack)
         .flatMap(Verdict::coverage)

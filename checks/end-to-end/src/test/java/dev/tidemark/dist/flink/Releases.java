@@ -118,7 +118,8 @@ public final class Releases {
 
   /** A job whose events have another unit between two tasks. A guard would align them. */
   private static Map<String, String> sending(int unit) {
-    String scaled = ".map(row -> { Row own = row.copy(); own.amount %s= " + unit + "; return own; })";
+    String scaled =
+        ".map(row -> { Row own = row.copy(); own.amount %s= " + unit + "; return own; })";
     return Map.of(
         "Guards.of(events.keyBy(row -> row.key), \"guard\")",
         "events%s.keyBy(row -> row.key)%s.keyBy(row -> row.key)"

@@ -18,7 +18,8 @@ class UnalignedUpgradesIT {
 
   @Test
   void aReleaseThatMisreadsThemFailsUnlessItStartsFromASavepoint() throws Exception {
-    assertThat(run("sent-in-mills", 16).verdicts()).anyMatch(each -> each.outcome() == Outcome.FAIL);
+    assertThat(run("sent-in-mills", 16).verdicts())
+        .anyMatch(each -> each.outcome() == Outcome.FAIL);
     run("sent-in-mills", 16, BY_SAVEPOINT).assertEachTrialPasses();
     run("sent-in-cents", 16, "pipeline.options.release=2").assertEachTrialPasses();
   }

@@ -79,7 +79,8 @@ class ValuesBehindLogsIT {
   void aVersionThatNoRecordHasIsTriedOnGeneratedEvents(String second, Outcome outcome)
       throws Exception {
     TimeRun run =
-        behindRecords(folder, "first", "contract.inputs.events.versions={v1: {}, v2: " + second + "}");
+        behindRecords(
+            folder, "first", "contract.inputs.events.versions={v1: {}, v2: " + second + "}");
 
     Verdict verdict = run.verdicts().get(0);
     assertThat(verdict.outcome()).as("%s", verdict).isEqualTo(outcome);
@@ -95,7 +96,9 @@ class ValuesBehindLogsIT {
     String versions = "contract.inputs.events.versions={v1: {}, v2: {}}";
 
     assertThat(ofRealKeys(folder, versions).shortfall()).contains("version v2 of events");
-    assertThat(ofRealKeys(folder, versions, "workload.inputs.events.versions={v1: 1, v2: 0}").shortfall())
+    assertThat(
+            ofRealKeys(folder, versions, "workload.inputs.events.versions={v1: 1, v2: 0}")
+                .shortfall())
         .doesNotContain("version");
   }
 
@@ -114,9 +117,7 @@ class ValuesBehindLogsIT {
         folder.resolve("events.jsonl"),
         IntStream.range(0, 600)
             .mapToObj(
-                n ->
-                    line
-                        .formatted(version, 1_767_600_000_000L + 500L * n, n % 5, 1 + n % 50))
+                n -> line.formatted(version, 1_767_600_000_000L + 500L * n, n % 5, 1 + n % 50))
             .toList());
     Stream<String> recording =
         Stream.of(

@@ -3,15 +3,15 @@ package dev.tidemark.trial.scope;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.WorkloadSpec;
 import dev.tidemark.spec.WorkloadSpec.Feed;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.tidemark.spec.contract.Contract;
 import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Scope.Gap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** The producer versions of which a trial had no event. */
@@ -84,7 +84,8 @@ public final class VersionGaps {
                 && spec.pipeline().consumers().stream()
                     .anyMatch(each -> !version.unreadableBy().contains(each.name()));
         gaps.add(
-            GapKind.PRODUCER_VERSION.unless(!asked, what, "no consumer read an event of it" + cure));
+            GapKind.PRODUCER_VERSION.unless(
+                !asked, what, "no consumer read an event of it" + cure));
       }
     }
     return gaps;

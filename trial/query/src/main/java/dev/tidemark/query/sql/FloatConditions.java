@@ -3,19 +3,19 @@ package dev.tidemark.query.sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.apache.calcite.rex.RexLiteral;
-import org.apache.calcite.sql.fun.SqlStdOperatorTable;
-import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.plan.RelOptPredicateList;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexSimplify;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /**
@@ -54,7 +54,9 @@ final class FloatConditions {
     // These rules merge some ranges themselves, and show others only once a NOT is gone.
     RexNode simple =
         RexUtil.flatten(
-            rex, RexUtil.expandSearch(rex, null, rules.simplifyUnknownAsFalse(stoppingAtNaN(condition, rex))));
+            rex,
+            RexUtil.expandSearch(
+                rex, null, rules.simplifyUnknownAsFalse(stoppingAtNaN(condition, rex))));
     return RexUtil.flatten(rex, stoppingAtNaN(simple, rex));
   }
 
@@ -69,7 +71,10 @@ final class FloatConditions {
         .filter(one -> bounds.stream().anyMatch(other -> one.mergesWith(other, call.getKind())))
         .map(bound -> calls.as(SqlTypeName.DOUBLE, bound.value))
         .distinct()
-        .map(x -> calls.of(Operators.class, "hasAPlace", calls.type(SqlTypeName.BOOLEAN, x.getType()), x))
+        .map(
+            x ->
+                calls.of(
+                    Operators.class, "hasAPlace", calls.type(SqlTypeName.BOOLEAN, x.getType()), x))
         .forEach(test -> all.add(rex.makeCall(SqlStdOperatorTable.IS_NOT_FALSE, test)));
     all.add(
         call.clone(

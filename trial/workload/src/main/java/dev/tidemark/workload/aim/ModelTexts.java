@@ -14,7 +14,8 @@ import java.util.Map;
  * @param unmet the names of those that no event has
  * @param unmatched the lines with a regular expression that no event's text matches
  */
-public record ModelTexts(Map<List<String>, List<String>> drawn, List<String> unmet, List<String> unmatched) {
+public record ModelTexts(
+    Map<List<String>, List<String>> drawn, List<String> unmet, List<String> unmatched) {
   public static final ModelTexts NONE = new ModelTexts(Map.of(), List.of(), List.of());
 
   /** These, and what the models ask of some events that have these. */

@@ -133,6 +133,9 @@ final class TextWatcher implements Watcher {
   }
 
   private static List<String> neverTrue(Map<String, Boolean> tests) {
-    return tests.entrySet().stream().filter(test -> !test.getValue()).map(Map.Entry::getKey).toList();
+    return tests.entrySet().stream()
+        .filter(test -> !test.getValue())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 }

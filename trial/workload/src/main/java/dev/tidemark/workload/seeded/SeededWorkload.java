@@ -131,7 +131,8 @@ public final class SeededWorkload implements Workload {
     }
     if (variant == 0 && timeline.has(Edge.CROSSED_PAIRS)) {
       for (long gapMillis : model.needs().sessionGapsMillis()) {
-        new SessionBridges(forAiming(model), gapMillis, timeline.dice(1_700)).draw(model::generates);
+        new SessionBridges(forAiming(model), gapMillis, timeline.dice(1_700))
+            .draw(model::generates);
       }
     }
     Scene scene = model.spec().workload().scene();

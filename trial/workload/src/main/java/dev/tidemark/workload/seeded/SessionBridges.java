@@ -28,7 +28,8 @@ record SessionBridges(Events events, long gapMillis, Dice dice) {
       Events.Input input = events.inputs().get(index);
       int partitions = input.lanes().size();
       boolean suits =
-          generated.test(index) && input.mayMove()
+          generated.test(index)
+              && input.mayMove()
               && input.rules().time() != null
               && (input.byKey() || partitions == 1)
               && input.disorderMillis() >= 3 * input.fields().coarsestTimeMillis();

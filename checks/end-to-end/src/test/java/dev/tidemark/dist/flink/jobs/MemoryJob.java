@@ -20,9 +20,9 @@ import org.apache.flink.util.Collector;
  *   <li>"keeps" is what it remembers: each key's "total", the "ids" that it has seen, a minute's
  *       "last" amount, or the "latest" rate.
  *   <li>"forgets" is by which timers it drops that, "clock" or "event", once a key has been quiet
- *       for "after". With "resets", it writes 0 in its place. With "both", a short timer by
- *       the clock also clears and restores it. With "reading" or "system", it has no timer and reads Flink's
- *       clock or the JDK's.
+ *       for "after". With "resets", it writes 0 in its place. With "both", a short timer by the
+ *       clock also clears and restores it. With "reading" or "system", it has no timer and reads
+ *       Flink's clock or the JDK's.
  *   <li>"rebalanced" lets a key's records take several ways.
  *   <li>"upserts" gives the results a record key, and "audit" adds an output with every event.
  *   <li>"repeats" lists the outputs that are only at least once, and "skips" those that leave out
@@ -123,7 +123,9 @@ public final class MemoryJob {
 
     void setTimer(Row row, Context context) throws Exception {
       if (timers.kind.equals("both")) {
-        context.timerService().registerProcessingTimeTimer(context.timerService().currentProcessingTime() + 10_000);
+        context
+            .timerService()
+            .registerProcessingTimeTimer(context.timerService().currentProcessingTime() + 10_000);
       }
       if (timers.kind.equals("clock") || timers.kind.equals("both")) {
         due.update(context.timerService().currentProcessingTime() + timers.afterMillis);

@@ -1,7 +1,7 @@
 package dev.tidemark.flink.state;
 
-import dev.tidemark.sim.spi.TaskHost;
 import dev.tidemark.determinism.hooks.TaskManagers;
+import dev.tidemark.sim.spi.TaskHost;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -100,7 +100,9 @@ public final class RestoredOperators {
     }
   }
 
-  /** By the old subtask that they were bound for. Only a version with the same tasks restores them. */
+  /**
+   * By the old subtask that they were bound for. Only a version with the same tasks restores them.
+   */
   List<List<InFlight>> inFlightTo(int stage) {
     return stage < inFlightByStage.size() ? inFlightByStage.get(stage) : List.of();
   }
