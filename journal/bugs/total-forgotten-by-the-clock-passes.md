@@ -12,4 +12,4 @@ Status: fixed in 0.10.0.
 
 **What is left.** This is not done for an operator that sets timers by the clock, or in a job whose timers set others, where so long a span is dear. A limit of months may be beyond the pauses.
 
-**Test.** `ForgettingIT.aTotalThatIsForgottenFails_thoughEveryKeyIsBusy`, with `reading` and `system`.
+**Test.** `ForgettingIT.oneThatIsForgottenByReadingTheClockFails`.

@@ -2,11 +2,13 @@ package dev.tidemark.dist.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.example.clock.Now;
 import dev.tidemark.dist.flink.TimeRun.Basis;
 import dev.tidemark.dist.flink.jobs.MemoryJob;
 import dev.tidemark.verdict.FindingKind;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,9 +26,7 @@ class ForgettingIT {
     "clock, PT1H, false",
     "event, PT6H, false",
     "clock, PT20M, true",
-    "both, PT1H, false",
-    "reading, PT1H, false",
-    "system, PT24H, false"
+    "both, PT1H, false"
   })
   void aTotalThatIsForgottenFails_thoughEveryKeyIsBusy(String timer, String after, boolean resets)
       throws Exception {
@@ -39,9 +39,21 @@ class ForgettingIT {
     totals().assertPasses();
   }
 
-  @Test
-  void soDoesOneThatOnlyReadsTheClock() throws Exception {
-    totals("forgets=reading", "after=P9000D").assertPasses();
+  @ParameterizedTest
+  @CsvSource({"reading, PT1H", "system, PT24H"})
+  void oneThatIsForgottenByReadingTheClockFails(String clock, String after) throws Exception {
+    Path own = folder.resolve("now.jar");
+    String classes = HostedJob.origin(Now.class).toString();
+    ToolProvider.findFirst("jar")
+        .orElseThrow()
+        .run(System.out, System.err, "cf", own.toString(), "-C", classes, "com/example/clock");
+    String jars =
+        "pipeline.jars=['%s', '%s', '%s']"
+            .formatted(
+                HostedJob.pack(folder), Examples.file("flink-risk", "target/flink-risk.jar"), own);
+
+    totals(jars, "forgets=" + clock, "after=" + after).assertFailsWith(FindingKind.WRONG_TOTAL, "");
+    totals(jars, "forgets=" + clock, "after=P9000D").assertPasses();
   }
 
   @Test

@@ -118,12 +118,12 @@ public final class Releases {
 
   /** A job whose events have another unit between two tasks. A guard would align them. */
   private static Map<String, String> sending(int unit) {
-    String scaled =
-        ".map(row -> { Row own = row.copy(); own.amount %s= " + unit + "; return own; })";
     return Map.of(
         "Guards.of(events.keyBy(row -> row.key), \"guard\")",
-        "events%s.keyBy(row -> row.key)%s.keyBy(row -> row.key)"
-            .formatted(scaled.formatted("*"), scaled.formatted("/")));
+        "events.map(row -> { row.amount *= %d; return row; }).keyBy(row -> row.key)"
+            .formatted(unit),
+        "+= row.amount;",
+        "+= row.amount / %d;".formatted(unit));
   }
 
   /** A job with a public record, and a step that may use it. */

@@ -35,6 +35,7 @@ class UnalignedUpgradesIT {
         Stream.of(
             "pipeline.configuration.execution.checkpointing.unaligned.enabled=true",
             "assume.no-too-late-after-restore=true",
+            "faults.checkpoints=20",
             "faults.exclude=[rescale]");
     return TimeRun.of(
         folder,

@@ -1,5 +1,6 @@
 package dev.tidemark.dist.flink.jobs;
 
+import com.example.clock.Now;
 import java.io.Serializable;
 import java.time.Duration;
 import org.apache.flink.api.common.functions.OpenContext;
@@ -111,9 +112,7 @@ public final class MemoryJob {
     void forgetIfDue(Context context) throws Exception {
       if (timers.kind.equals("reading") || timers.kind.equals("system")) {
         long now =
-            timers.kind.equals("system")
-                ? System.currentTimeMillis()
-                : context.timerService().currentProcessingTime();
+            timers.kind.equals("system") ? Now.byTheJdk() : Now.byFlink(context.timerService());
         if (due.value() != null && now > due.value()) {
           kept.clear();
         }
