@@ -156,7 +156,7 @@ public final class QueryMutants implements Mutants {
     return () -> {
       try {
         for (String output : queries.keySet()) {
-          if (rowsOf(output, queryOf(output).program, events).lacksAKey()) {
+          if (rowsOf(output, valuesOf(output, queryOf(output).program, events)).lacksAKey()) {
             return false;
           }
         }
