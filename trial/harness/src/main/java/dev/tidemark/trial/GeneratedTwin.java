@@ -22,7 +22,7 @@ import dev.tidemark.verdict.Target;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.durations.Stated;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -99,7 +99,7 @@ final class GeneratedTwin {
       Commit logged,
       Progress progress,
       Recording recording) {
-    Map<Harness, Verdict> tried = new IdentityHashMap<>();
+    Map<Harness, Verdict> tried = new HashMap<>();
     Function<Harness, Verdict> trial =
         twin ->
             tried.computeIfAbsent(
