@@ -107,6 +107,11 @@ final class Redirects {
         "org/apache/iceberg/io/DataWriter",
         "write(Ljava/lang/Object;)V",
         new Show("dev/tidemark/flink/iceberg/IcebergBinding", "writesRow"));
+    // Nothing else reaches a task's own copy of the JDBC sink, whose batches a long trial changes.
+    put(
+        "org/apache/flink/connector/jdbc/internal/JdbcOutputFormat",
+        "writeRecord(Ljava/lang/Object;)V",
+        new Show("dev/tidemark/flink/jdbc/JdbcBinding", "writesRecord"));
     // Its sink is replaced, but cannot be built without this answer.
     put("org/apache/doris/flink/rest/RestService", "isUniqueKeyType", new Decline());
     OnTask onTask = new OnTask();

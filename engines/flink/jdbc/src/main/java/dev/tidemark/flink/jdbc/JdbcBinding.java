@@ -58,7 +58,7 @@ public final class JdbcBinding implements Binding, Postgres.Source {
 
   private final Spec spec;
   private final Map<String, String> tables;
-  private final boolean flushesEachRecord;
+  private final FlushTimers flushTimers;
   private final Set<String> sinks = new TreeSet<>();
   private final long seed;
   private final TableStore store;
@@ -76,8 +76,17 @@ public final class JdbcBinding implements Binding, Postgres.Source {
         .filter(Lookup::isInPostgres)
         .forEach(each -> store.lookups.put("pipeline.lookups." + each.name(), each.inPostgres()));
     store.mayDeleteFrom = this::mayDeleteFrom;
-    flushesEachRecord = FlushTimers.flushEachRecord(seed);
+    flushTimers = new FlushTimers(seed, spec.contract().basis());
     MainsTables.offer(store);
+  }
+
+  /** The connector's rewritten code calls this before its output format takes a record. */
+  public static void writesRecord(Object format) {
+    RunningTask task = RunningTask.currentOrNull();
+    if (task != null) {
+      JdbcBinding binding = task.binding(JdbcBinding.class);
+      binding.flushTimers.beforeRecord(format, binding.store.hasDeleted());
+    }
   }
 
   /** For MySQL's driver: a connection of the running task. */
@@ -146,7 +155,7 @@ public final class JdbcBinding implements Binding, Postgres.Source {
       return false;
     }
     site.job().outputsInTables.add(output.get());
-    FlushTimers.replace(sink, flushesEachRecord);
+    flushTimers.replaceIn(sink);
     sinks.add(site.name());
     return true;
   }

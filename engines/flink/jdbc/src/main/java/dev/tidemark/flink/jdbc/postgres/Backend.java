@@ -29,6 +29,12 @@ final class Backend {
   private static final int BUFFER_BYTES = 1 << 14;
   private static final int PAUSE_NANOS = 50_000;
 
+  /** Less than the server takes for one row of a batch. */
+  private static final long EXECUTION_NANOS = 20_000;
+
+  /** The replies to more would fill the socket, and hold up the server. */
+  private static final int MOST_UNREAD_EXECUTIONS = 50;
+
   /** Lack of resources, a shutdown, the operating system, and the server's own bugs. */
   private static final List<String> TROUBLES = List.of("53", "57P", "58", "XX");
 
@@ -109,7 +115,12 @@ final class Backend {
 
   private List<Message> converse(List<Message> request, Consumer<Message> onNotice)
       throws IOException {
-    long awaited = request.stream().filter(Message::endsRequest).count();
+    int awaited = 0;
+    int executing = 0;
+    for (Message message : request) {
+      awaited += message.endsRequest() ? 1 : 0;
+      executing += message.type == 'E' ? 1 : 0;
+    }
     ByteBuffer unsent = Message.join(request);
     List<Message> replies = new ArrayList<>();
     // The server answers while it reads, so a long request could fill the buffers both ways.
@@ -119,10 +130,16 @@ final class Backend {
         channel.write(unsent);
         channel.configureBlocking(!unsent.hasRemaining());
       }
+      if (executing > 1) {
+        // The server sends each notice by itself. To wake this thread for each would cost both
+        // more.
+        LockSupport.parkNanos(Math.min(executing, MOST_UNREAD_EXECUTIONS) * EXECUTION_NANOS);
+      }
       for (Message reply : receive()) {
         requireSound(reply);
         replies.add(reply);
         awaited -= reply.type == 'Z' ? 1 : 0;
+        executing -= reply.type == 'C' ? 1 : 0;
         if (reply.type == 'N') {
           onNotice.accept(reply);
         }

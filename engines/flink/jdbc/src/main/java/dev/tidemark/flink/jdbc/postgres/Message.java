@@ -5,14 +5,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One message of PostgreSQL's protocol, in either direction. */
 final class Message {
   /** A connection's first message has no type. */
   static final char STARTUP = 0;
 
+  /** Each field has a letter of its own. The protocol has 18. */
+  private static final int MOST_FIELDS = 20;
+
   final char type;
   private final byte[] body;
+
+  /** As far as they have been looked for. */
+  private int @Nullable [] fieldEnds;
 
   Message(char type, byte[] body) {
     this.type = type;
@@ -36,9 +43,11 @@ final class Message {
   }
 
   static ByteBuffer join(List<Message> messages) {
-    ByteBuffer bytes =
-        ByteBuffer.allocate(
-            messages.stream().mapToInt(each -> 1 + Integer.BYTES + each.body.length).sum());
+    int length = 0;
+    for (Message each : messages) {
+      length += 1 + Integer.BYTES + each.body.length;
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(length);
     for (Message each : messages) {
       if (each.type != STARTUP) {
         bytes.put((byte) each.type);
@@ -54,8 +63,10 @@ final class Message {
 
   /** Reads up to a zero. */
   static String text(ByteBuffer from) {
-    int start = from.position();
-    return new String(from.array(), from.arrayOffset() + start, skipText(from), UTF_8);
+    int start = from.arrayOffset() + from.position();
+    int length = endOfText(from.array(), start) - start;
+    from.position(from.position() + length + 1);
+    return new String(from.array(), start, length, UTF_8);
   }
 
   /** Leaves the position where it is. */
@@ -63,21 +74,26 @@ final class Message {
     return new String(from.array(), from.arrayOffset() + from.position(), length, UTF_8);
   }
 
-  private static int skipText(ByteBuffer from) {
-    int length = 0;
-    while (from.get() != 0) {
-      length++;
+  private static int endOfText(byte[] bytes, int start) {
+    int end = start;
+    while (bytes[end] != 0) {
+      end++;
     }
-    return length;
+    return end;
   }
 
   /** A field of an error or a notice, or nothing. */
   String field(char code) {
-    for (ByteBuffer fields = body(); fields.remaining() > 1; ) {
-      if (fields.get() == code) {
-        return text(fields);
+    if (fieldEnds == null) {
+      fieldEnds = new int[MOST_FIELDS];
+    }
+    for (int field = 0, start = 0; start < body.length - 1; start = fieldEnds[field++] + 1) {
+      if (fieldEnds[field] == 0) {
+        fieldEnds[field] = endOfText(body, start);
       }
-      skipText(fields);
+      if (body[start] == code) {
+        return new String(body, start + 1, fieldEnds[field] - start - 1, UTF_8);
+      }
     }
     return "";
   }

@@ -3,16 +3,12 @@ package dev.tidemark.flink.jdbc.postgres;
 import dev.tidemark.flink.jdbc.tables.Change;
 import dev.tidemark.flink.jdbc.tables.Effect;
 import dev.tidemark.flink.jdbc.tables.Table;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.stream.Stream;
-import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.core.JsonParser;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +16,17 @@ import org.jspecify.annotations.Nullable;
  * and the changed rows only at the statement's end.
  */
 final class Reports {
+  private record RowText(Table table, String json) {}
+
+  private static final class NewRow {
+    final @Nullable Object[] values;
+    final Queue<Effect> proposers = new ArrayDeque<>(2);
+
+    NewRow(@Nullable Object[] values) {
+      this.values = values;
+    }
+  }
+
   private static final String STATE = "TM001";
 
   /** The server's number for the transaction, or 0. It differs from one execution to the next. */
@@ -29,7 +36,7 @@ final class Reports {
   private final boolean upserts;
   private final List<Effect> effects = new ArrayList<>();
   private final List<Effect> changed = new ArrayList<>();
-  private final Map<String, Queue<Effect>> proposals = new HashMap<>();
+  private final Map<RowText, NewRow> newRows = new HashMap<>();
 
   /** The proposal that an upsert's update would belong to. */
   private @Nullable Effect lastInsert;
@@ -44,39 +51,43 @@ final class Reports {
   }
 
   void add(Message notice) {
-    String text = notice.field('M');
-    try (JsonParser json = WatchedTable.JSON.createParser(text)) {
-      json.nextToken();
-      WatchedTable watched = tables.get(json.nextIntValue(0));
-      String event = json.nextTextValue();
-      transactionId = (int) json.nextLongValue(0);
-      @Nullable Object[] before = watched.row(json, text);
-      String values =
-          watched.table().output + text.substring((int) json.currentLocation().getCharOffset());
-      @Nullable Object[] after = watched.row(json, text);
-      Table table = watched.table();
-      switch (event) {
-        case "BEFORE INSERT" -> lastInsert = propose(begin(table), after, values);
-        case "BEFORE UPDATE" -> {
-          Effect met = lastInsert;
-          propose(
-              upserts && met != null && met.table() == table ? met : begin(table), after, values);
-          lastInsert = null;
-        }
-        case "AFTER INSERT" -> change(new Change(table, null, after, false), values);
-        case "AFTER UPDATE" -> change(new Change(table, before, after, false), values);
-        default -> change(new Change(table, before, before, true), values);
+    WatchedTable watched = tables.get(Integer.parseInt(notice.field('t')));
+    Table table = watched.table();
+    transactionId = (int) Long.parseLong(notice.field('c'));
+    switch (notice.field('M')) {
+      case "BEFORE INSERT" -> lastInsert = propose(begin(table), newRow(watched, notice));
+      case "BEFORE UPDATE" -> {
+        Effect met = lastInsert;
+        propose(
+            upserts && met != null && met.table() == table ? met : begin(table),
+            newRow(watched, notice));
+        lastInsert = null;
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      case "AFTER INSERT" -> write(table, null, newRow(watched, notice));
+      case "AFTER UPDATE" -> write(table, watched.row(notice.field('H')), newRow(watched, notice));
+      default -> {
+        @Nullable Object[] gone = watched.row(notice.field('H'));
+        change(begin(table), new Change(table, gone, gone, true));
+      }
     }
+  }
+
+  /** An upsert reports one row up to three times, and it is read once. */
+  private NewRow newRow(WatchedTable watched, Message notice) {
+    return newRows.computeIfAbsent(
+        new RowText(watched.table(), notice.field('D')),
+        text -> new NewRow(watched.row(text.json)));
   }
 
   /** Changes keep their order, since one may be of the row that an earlier one made. */
   List<Effect> effects() {
-    return Stream.concat(
-            changed.stream(), effects.stream().filter(each -> each.changes().isEmpty()))
-        .toList();
+    List<Effect> all = new ArrayList<>(changed);
+    for (Effect effect : effects) {
+      if (effect.changes().isEmpty()) {
+        all.add(effect);
+      }
+    }
+    return all;
   }
 
   private Effect begin(Table table) {
@@ -84,25 +95,22 @@ final class Reports {
     return effects.get(effects.size() - 1);
   }
 
-  private Effect propose(Effect effect, @Nullable Object[] row, String values) {
-    effect.proposed().add(row);
-    like(values).add(effect);
+  private static Effect propose(Effect effect, NewRow row) {
+    effect.proposed().add(row.values);
+    row.proposers.add(effect);
     return effect;
   }
 
-  private void change(Change change, String values) {
-    Effect effect = like(values).poll();
+  private void write(Table table, @Nullable Object @Nullable [] before, NewRow after) {
+    Effect effect = after.proposers.poll();
     while (effect != null && !effect.changes().isEmpty()) {
-      effect = like(values).poll();
+      effect = after.proposers.poll();
     }
-    if (effect == null) {
-      effect = begin(change.table());
-    }
-    effect.changes().add(change);
-    changed.add(effect);
+    change(effect == null ? begin(table) : effect, new Change(table, before, after.values, false));
   }
 
-  private Queue<Effect> like(String values) {
-    return proposals.computeIfAbsent(values, first -> new ArrayDeque<>(1));
+  private void change(Effect effect, Change change) {
+    effect.changes().add(change);
+    changed.add(effect);
   }
 }

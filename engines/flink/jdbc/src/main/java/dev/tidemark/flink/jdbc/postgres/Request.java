@@ -17,7 +17,7 @@ import java.util.function.ToLongFunction;
  * @param rounds the executions between one message that the server answers with "ready" and the
  *     next. After an error it skips the rest of a round
  */
-record Request(List<Message> messages, List<List<Execution>> rounds) {
+record Request(List<Message> messages, List<Execution> executions, List<List<Execution>> rounds) {
   /**
    * One statement with one row of parameters.
    *
@@ -38,8 +38,13 @@ record Request(List<Message> messages, List<List<Execution>> rounds) {
     }
   }
 
-  List<Execution> executions() {
-    return rounds.stream().flatMap(List::stream).toList();
+  boolean has(Sql.Verb verb) {
+    for (Execution each : executions) {
+      if (each.statement.verb() == verb) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Reads one connection's requests, which refer to statements that earlier ones have prepared. */
@@ -61,7 +66,7 @@ record Request(List<Message> messages, List<List<Execution>> rounds) {
     }
 
     Request read(List<Message> written, ToLongFunction<Statement> lineages) {
-      Request request = new Request(new ArrayList<>(), new ArrayList<>());
+      Request request = new Request(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
       List<Execution> round = new ArrayList<>();
       for (Message message : written) {
         ByteBuffer body = message.body();
@@ -89,6 +94,7 @@ record Request(List<Message> messages, List<List<Execution>> rounds) {
         request.messages.add(sent);
         if (message.endsRequest()) {
           request.rounds.add(round);
+          request.executions.addAll(round);
           round = new ArrayList<>();
         }
       }

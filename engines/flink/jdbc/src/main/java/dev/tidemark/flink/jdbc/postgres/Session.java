@@ -81,7 +81,7 @@ final class Session implements Peer {
             call.kind, call.subject, health -> replies.addAll(arrive(request, health)));
       } else {
         Health health =
-            has(request, Sql.Verb.READ) ? host.healthOf(database.store.queried()) : Health.UP;
+            request.has(Sql.Verb.READ) ? host.healthOf(database.store.queried()) : Health.UP;
         replies.addAll(health == Health.AWAY ? List.of() : arrive(request, health));
       }
     } catch (StoreException e) {
@@ -99,10 +99,6 @@ final class Session implements Peer {
       throw new SocketException("Connection reset");
     }
     return replies;
-  }
-
-  private static boolean has(Request request, Sql.Verb verb) {
-    return request.executions().stream().anyMatch(each -> each.statement().verb() == verb);
   }
 
   /** The weightiest of the request's statements decides. */
@@ -139,7 +135,7 @@ final class Session implements Peer {
   }
 
   private List<Message> arrive(Request request, Health health) {
-    if (has(request, Sql.Verb.WRITE)) {
+    if (request.has(Sql.Verb.WRITE)) {
       for (Session other : List.copyOf(database.sessions)) {
         if (other.transaction != null && other.transaction.isOutlivedBy(host)) {
           other.end();
@@ -169,7 +165,7 @@ final class Session implements Peer {
     if (killed != null) {
       end();
     }
-    if (has(request, Sql.Verb.READ) && replies.stream().anyMatch(each -> each.type == 'D')) {
+    if (request.has(Sql.Verb.READ) && replies.stream().anyMatch(each -> each.type == 'D')) {
       request.executions().forEach(this::noteRead);
     }
     return health == Health.UP

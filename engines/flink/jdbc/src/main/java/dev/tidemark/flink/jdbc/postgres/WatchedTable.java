@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param types PostgreSQL's name for the type of each column, or of its elements
  */
 record WatchedTable(Table table, List<String> types) {
-  static final ObjectMapper JSON = new ObjectMapper();
+  private static final ObjectMapper JSON = new ObjectMapper();
 
   private static final int MOST_SECOND_PLACES = 6;
 
@@ -59,10 +59,10 @@ record WatchedTable(Table table, List<String> types) {
     return new WatchedTable(new Table(output, fields, name, columns, keys), types);
   }
 
-  /** Reads the next value of the text, which is a row or null. */
-  @Nullable Object[] row(JsonParser json, String text) throws IOException {
+  @Nullable Object[] row(String text) {
     @Nullable Object[] row = new Object[types.size()];
-    if (json.nextToken() != JsonToken.VALUE_NULL) {
+    try (JsonParser json = JSON.createParser(text)) {
+      json.nextToken();
       List<Table.Column> columns = table.columns;
       for (int i = 0; json.nextToken() == JsonToken.FIELD_NAME; i = (i + 1) % row.length) {
         // A partition may have the columns in another order.
@@ -72,6 +72,8 @@ record WatchedTable(Table table, List<String> types) {
         json.nextToken();
         row[i] = value(json, text, types.get(i));
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     return row;
   }
@@ -91,6 +93,9 @@ record WatchedTable(Table table, List<String> types) {
               : (int) json.currentLocation().getCharOffset();
       return new JsonRows.Document(text.substring(start, end));
     }
+    if (token == JsonToken.VALUE_NUMBER_INT && type.startsWith("int")) {
+      return json.getLongValue();
+    }
     if (token == JsonToken.START_ARRAY) {
       List<@Nullable Object> items = new ArrayList<>();
       while (json.nextToken() != JsonToken.END_ARRAY) {
@@ -104,7 +109,6 @@ record WatchedTable(Table table, List<String> types) {
   private static Object scalar(String text, String type) {
     try {
       return switch (type) {
-        case "int2", "int4", "int8" -> Long.valueOf(text);
         case "numeric" -> new BigDecimal(text);
         case "float4" -> Float.valueOf(text);
         case "float8" -> Double.valueOf(text);

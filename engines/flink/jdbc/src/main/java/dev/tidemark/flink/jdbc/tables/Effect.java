@@ -15,7 +15,12 @@ public record Effect(Table table, List<@Nullable Object[]> proposed, List<Change
   }
 
   boolean adds() {
-    return changes.stream().anyMatch(change -> change.before() == null);
+    for (Change change : changes) {
+      if (change.before() == null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean isEmpty() {

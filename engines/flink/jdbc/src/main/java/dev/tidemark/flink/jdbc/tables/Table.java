@@ -10,6 +10,7 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,6 +58,7 @@ public final class Table {
   public UnaryOperator<Float> sendsFloat = held -> held;
 
   private final JsonRows json;
+  private final Map<List<String>, int[]> placesByFields = new HashMap<>();
 
   public Table(
       String output, Collection<String> fields, String name, List<Column> columns, List<Key> keys) {
@@ -79,15 +81,19 @@ public final class Table {
   }
 
   List<@Nullable Object> valuesOf(List<String> fields, @Nullable Object[] row) {
-    JsonRows named = new JsonRows(fields);
     List<@Nullable Object> values = new ArrayList<>();
-    for (int i = 0; i < row.length; i++) {
-      if (fields.contains(named.fieldOf(columns.get(i).name))) {
-        values.add(
-            row[i] instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : comparable(row[i]));
-      }
+    for (int i : placesByFields.computeIfAbsent(fields, this::placesOf)) {
+      values.add(
+          row[i] instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : comparable(row[i]));
     }
     return values;
+  }
+
+  private int[] placesOf(List<String> fields) {
+    JsonRows named = new JsonRows(fields);
+    return IntStream.range(0, columns.size())
+        .filter(i -> fields.contains(named.fieldOf(columns.get(i).name)))
+        .toArray();
   }
 
   /** Whether two rows differ in a column that the contract checks. */

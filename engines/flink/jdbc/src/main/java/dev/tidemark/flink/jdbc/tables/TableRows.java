@@ -3,8 +3,8 @@ package dev.tidemark.flink.jdbc.tables;
 import dev.tidemark.sim.spi.TaskHost;
 import dev.tidemark.spec.contract.Contract;
 import dev.tidemark.workload.rows.Envelope;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,9 +17,18 @@ import org.jspecify.annotations.Nullable;
  * that are equal in every column cannot be told apart, and need not be once they are committed.
  */
 final class TableRows {
-  private record Content(Table table, ByteBuffer json) {
-    Content(Table table, @Nullable Object[] row) {
-      this(table, ByteBuffer.wrap(table.json(row)));
+  @SuppressWarnings("ArrayRecordComponent") // It compares the elements.
+  private record Content(Table table, @Nullable Object[] row) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Content that
+          && table == that.table
+          && Arrays.deepEquals(row, that.row);
+    }
+
+    @Override
+    public int hashCode() {
+      return Arrays.deepHashCode(row);
     }
   }
 

@@ -58,6 +58,7 @@ public final class TableStore {
   private final Set<Integer> stagesThatCommit = new HashSet<>();
   private final Map<String, Boolean> onlyRead = new HashMap<>();
   private int transactions;
+  private boolean hasDeleted;
 
   public TableStore(Map<String, String> definitions, Map<String, Contract.Output> outputs) {
     this.definitions = definitions;
@@ -167,10 +168,15 @@ public final class TableStore {
           "A statement deletes a row of %s. That is simulated only for the upserts of a session window, a model, a query or 'compare'."
               .formatted(table.output));
     }
+    hasDeleted |= change.deletes();
     byte[] row = change.deletes() ? new byte[0] : table.shown(change.after(), showsFineDigits);
     BackingStore.RecordWriter writer =
         within == null ? host.localStore().unguarded() : host.localStore().begin(within.name);
     writer.write(table.output, row, row.length, lineage, rows.changed(change, within));
+  }
+
+  public boolean hasDeleted() {
+    return hasDeleted;
   }
 
   public void prepare(TaskHost host, Transaction transaction) {

@@ -54,6 +54,7 @@ CREATE FUNCTION tidemark.base_type(type oid) RETURNS name STABLE LANGUAGE sql AS
 $$;
 
 -- Has the one new table report each row that is proposed or changed, as a notice to the statement's client. Returns its shape.
+-- The notice's hint is the row that was there, and its detail the new one.
 CREATE FUNCTION tidemark.watch(number int) RETURNS json SECURITY DEFINER LANGUAGE plpgsql AS $watch$
 DECLARE
   added regclass[] := ARRAY(
@@ -81,8 +82,9 @@ BEGIN
     CREATE FUNCTION tidemark.report_%1$s() RETURNS trigger LANGUAGE plpgsql AS $body$
     #variable_conflict use_column
     BEGIN
-      RAISE INFO USING ERRCODE = 'TM001', MESSAGE = concat(
-        '[%1$s,"', TG_WHEN, ' ', TG_OP, '",', tidemark.transaction_id(), ',', coalesce(%3$s, 'null'), ',', coalesce(%4$s, 'null'), ']');
+      RAISE INFO USING ERRCODE = 'TM001', MESSAGE = TG_WHEN || ' ' || TG_OP, TABLE = '%1$s', COLUMN = tidemark.transaction_id(),
+        HINT = CASE WHEN TG_WHEN = 'BEFORE' OR TG_OP = 'INSERT' THEN '' ELSE %3$s::text END,
+        DETAIL = CASE WHEN TG_OP = 'DELETE' THEN '' ELSE %4$s::text END;
       RETURN NEW;
     END $body$;
     CREATE TRIGGER "~tidemark" BEFORE INSERT OR UPDATE ON %2$s FOR EACH ROW EXECUTE FUNCTION tidemark.report_%1$s();
