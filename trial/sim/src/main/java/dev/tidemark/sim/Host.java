@@ -122,7 +122,8 @@ record Host(
   @Override
   public InputReach reach() {
     Workload workload = world.scenario.workload();
-    return new InputReach(workload.endBeginsAtMillis(), workload.horizon());
+    return new InputReach(
+        workload.endBeginsAtMillis(), workload.horizon(), workload::followsFarAheadEvent);
   }
 
   @Override

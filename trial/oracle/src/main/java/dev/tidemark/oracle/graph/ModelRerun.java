@@ -54,7 +54,7 @@ record ModelRerun(StageCode code, Wiring wiring, ModelHistory history) {
       OvertakenArrivals awaited, Map<Integer, StageModel.Call> others, boolean lastOnly) {
     ModelHistory own = new ModelHistory(code.incoming().size(), wiring.spill);
     StageModel model = new StageModel(code, wiring.values, own, wiring.reports::gaveUp);
-    model.stopTimersAfter(wiring.reports.horizon());
+    model.stopTimersAfter(wiring.reports.horizon(), wiring.reports::followsFarAheadEvent);
     Map<Integer, StageModel.Key> keys = new TreeMap<>();
     long[] places = {0};
     int[] arrivals = {0};

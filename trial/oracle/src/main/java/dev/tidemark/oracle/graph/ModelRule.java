@@ -126,7 +126,7 @@ final class ModelRule extends Rule {
   }
 
   private void fireTimers(StageModel.Key key, long watermark, boolean moved) {
-    model.stopTimersAfter(wiring.timers.stoppedAfter());
+    model.stopTimersAfter(wiring.timers.stoppedAfter(), reports::followsFarAheadEvent);
     model.fireTimers(key, watermark, moved);
   }
 
@@ -152,7 +152,7 @@ final class ModelRule extends Rule {
   void emitted(Seen emission) {
     StageModel.Key key = keyOf(emission);
     if (key != null && !blind) {
-      model.stopTimersAfter(wiring.timers.stoppedAfter());
+      model.stopTimersAfter(wiring.timers.stoppedAfter(), reports::followsFarAheadEvent);
       model.fireUntilItEmits(key, emission.passed);
     }
     StageModel.Emitted next = key == null || blind ? null : key.takeEmitted();

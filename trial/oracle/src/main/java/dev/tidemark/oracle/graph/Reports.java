@@ -135,6 +135,10 @@ final class Reports {
     return workload.horizon();
   }
 
+  boolean followsFarAheadEvent(long time) {
+    return workload.followsFarAheadEvent(time);
+  }
+
   boolean goesByAGuess() {
     return uncertainty != null;
   }

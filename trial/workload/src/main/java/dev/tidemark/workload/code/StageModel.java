@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,7 +140,7 @@ public final class StageModel implements SequentialModel.Context {
   private boolean repeating;
   private boolean broken;
   private boolean usesWatermarks;
-  private long timersStopAfter = Long.MAX_VALUE;
+  private LongPredicate timerStops = time -> false;
 
   /**
    * @param onBreak is told why, if the model cannot go on
@@ -200,8 +201,8 @@ public final class StageModel implements SequentialModel.Context {
   }
 
   /** From now on a timer that is later than this sets no other, as the job's do not. */
-  public void stopTimersAfter(long time) {
-    timersStopAfter = time;
+  public void stopTimersAfter(long time, LongPredicate unless) {
+    timerStops = own -> own > time && !unless.test(own);
   }
 
   /** Whether it has asked for a watermark, or set a timer. */
@@ -281,7 +282,7 @@ public final class StageModel implements SequentialModel.Context {
   @Override
   public void setTimer(long time) {
     usesWatermarks = true;
-    boolean lastTimer = inHand.values == null && inHand.time > timersStopAfter;
+    boolean lastTimer = inHand.values == null && timerStops.test(inHand.time);
     if (!repeating && !lastTimer) {
       inHand.key.setTimer(time, inHand.watermark);
       lengths.oneIsSet(inHand.key.number, time, inHand.key.reached);

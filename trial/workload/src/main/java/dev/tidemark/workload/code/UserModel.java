@@ -232,8 +232,9 @@ public final class UserModel {
         key = owner;
         time = owner.takeFirstTimer();
         watermark = time;
-        beyond += time > workload.horizon() ? 1 : 0;
-        lastTimer = time > timersStopAfter || beyond > MOST_TIMERS_BEYOND_THE_HORIZON;
+        boolean spared = workload.followsFarAheadEvent(time);
+        beyond += time > workload.horizon() && !spared ? 1 : 0;
+        lastTimer = !spared && (time > timersStopAfter || beyond > MOST_TIMERS_BEYOND_THE_HORIZON);
         inTimer = true;
         call(() -> model.onTimer(this));
         inTimer = false;

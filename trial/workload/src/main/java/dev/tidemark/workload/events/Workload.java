@@ -41,6 +41,14 @@ public interface Workload {
   long horizon();
 
   /**
+   * Whether a time is as soon after the event that is stamped far ahead as the {@link #horizon} is
+   * after the others. That event's timers may go on for so long, though they are past the horizon.
+   */
+  default boolean followsFarAheadEvent(long time) {
+    return false;
+  }
+
+  /**
    * The simulated times at which watermarks rest on a window's boundary, before its events come.
    */
   List<Long> boundaryHoldsMillis();

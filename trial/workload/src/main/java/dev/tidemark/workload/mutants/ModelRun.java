@@ -101,7 +101,7 @@ record ModelRun(SceneEvents scene, ModelLoader models, Pace pace) {
             why -> {
               throw new Broken();
             });
-    model.stopTimersAfter(scene.workload().horizon());
+    model.stopTimersAfter(scene.workload().horizon(), scene.workload()::followsFarAheadEvent);
     long[] watermarks =
         pace.watermarks(
             arrivals.stream().mapToLong(each -> each.record().time()).toArray(), scene.spec());

@@ -1,7 +1,9 @@
 package dev.tidemark.workload.timeline;
 
 import java.util.Arrays;
+import java.util.OptionalInt;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * One partition, as a row of producer batches that hold a power of two of records each. A record's
@@ -88,6 +90,14 @@ public final class Lane {
   /** Whether a record is the one that is stamped far ahead. */
   public boolean stampsFarAhead(int offset) {
     return (mark(offset) & FAR_AHEAD) != 0 && placeInBatch(offset) == 0;
+  }
+
+  /** The offset of the record that is stamped far ahead, if it has that. */
+  public OptionalInt farAheadOffset() {
+    return IntStream.range(0, marks.length)
+        .map(batch -> batch << shift)
+        .filter(this::stampsFarAhead)
+        .findFirst();
   }
 
   /** When its first record happens, if it has one. */

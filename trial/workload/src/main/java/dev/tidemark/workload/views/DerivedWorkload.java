@@ -34,6 +34,11 @@ public abstract class DerivedWorkload implements Workload {
   }
 
   @Override
+  public boolean followsFarAheadEvent(long time) {
+    return whole.followsFarAheadEvent(time);
+  }
+
+  @Override
   public long epochMillis() {
     return whole.epochMillis();
   }

@@ -206,7 +206,7 @@ public final class EventTimers {
       inLastTimer =
           timeEnded
               && endless
-              && time > reach.horizon()
+              && reach.isOutOfReach(time)
               && (!course.flinks || namespace instanceof GlobalWindow);
     }
 
