@@ -1,6 +1,6 @@
 package dev.tidemark.workload.code;
 
-import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +11,9 @@ class TimedKey {
   private boolean hasTimer;
   private long first;
   private long firstSetAt;
-  private @Nullable Long2LongRBTreeMap later;
+
+  /** A red-black tree of this library would keep 400 bytes of scratch space for each key. */
+  private @Nullable Long2LongAVLTreeMap later;
 
   /** Takes over another's timers, which stay the other's too. */
   final void copyTimersOf(TimedKey other) {
@@ -75,7 +77,7 @@ class TimedKey {
   /** The map's own {@code putIfAbsent} would search three times for a new timer. */
   private void keepLater(long time, long watermark) {
     if (later == null) {
-      later = new Long2LongRBTreeMap();
+      later = new Long2LongAVLTreeMap();
     }
     int timers = later.size();
     long before = later.put(time, watermark);
