@@ -12,6 +12,7 @@ import dev.tidemark.oracle.fine.Ties;
 import dev.tidemark.oracle.fine.TimeCopies;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.trial.plans.EarlyEnds;
+import dev.tidemark.trial.plans.Foresight;
 import dev.tidemark.trial.plans.History;
 import dev.tidemark.trial.plans.LongerSpans;
 import dev.tidemark.trial.plans.Observations;
@@ -29,6 +30,7 @@ import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -209,6 +211,10 @@ record Decision(Terms terms, History history, KnownSigns known) {
    * it takes the first's place. One with hindsight is the same as the first.
    */
   private End withLineage(Plan plan) {
+    Optional<End> foreseen = new Foresight(terms.spec, terms.rehearsal, history).pass(plan);
+    if (foreseen.isPresent()) {
+      return foreseen.get();
+    }
     Observations first = history.of(plan);
     Lessons known = plan.lessons();
     Set<String> toRetrace = Withdrawal.toRetrace(first, known.retraced());

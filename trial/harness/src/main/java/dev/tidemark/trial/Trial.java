@@ -5,6 +5,8 @@ import dev.tidemark.trial.plans.Observations;
 import dev.tidemark.trial.plans.Plan;
 import dev.tidemark.trial.plans.Step;
 import dev.tidemark.verdict.Verdict;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 
 /** One seed: the loop that executes plans until a {@link Decision} gives the verdict. */
@@ -27,14 +29,22 @@ final class Trial {
   }
 
   /**
-   * The recording sees the first execution. If the verdict tells of another, that one is repeated
-   * for it, so no rule knows of recordings.
+   * The recording sees the first execution that is not a small one. If the verdict tells of
+   * another, that one is repeated for it, so no rule knows of recordings.
    */
   Step.End run(Recording recording) {
-    Step first = new Decision(terms, history).next();
+    List<Plan> recorded = new ArrayList<>();
     Step.End end =
-        decide(KnownSigns.NONE, plan -> plan.equals(first) ? recording : Recording.NOTHING);
-    boolean shown = recording == Recording.NOTHING || end.source().equals(first);
+        decide(
+            KnownSigns.NONE,
+            plan -> {
+              if (!recorded.isEmpty() || plan.has(Plan.Twist.SMALL)) {
+                return Recording.NOTHING;
+              }
+              recorded.add(plan);
+              return recording;
+            });
+    boolean shown = recording == Recording.NOTHING || recorded.contains(end.source());
     if (shown || !end.verdict().ending().repeatable()) {
       return end;
     }

@@ -142,7 +142,7 @@ class LongerSpansTest {
   }
 
   private static Verdict runGuessing(Spec spec, ScriptedJob job) {
-    Rehearsal guessing = new Rehearsal(1, TimersLeft.NONE, List.of(2L));
+    Rehearsal guessing = new Rehearsal(1, TimersLeft.NONE, List.of(2L), false);
     Decision.Terms terms =
         new Decision.Terms(spec, 15, guessing, new TrustedSinks(List.of()), false, plan -> false);
     return new Trial(terms, job).run(Recording.NOTHING).verdict();

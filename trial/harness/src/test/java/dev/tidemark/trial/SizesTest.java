@@ -121,7 +121,7 @@ class SizesTest {
 
   @Test
   void soDoesADrawnSpan_andTheSeedThenHasAllOfItsEventsOverItsOwn() {
-    Rehearsal drawing = new Rehearsal(8, TimersLeft.NONE, List.of());
+    Rehearsal drawing = new Rehearsal(8, TimersLeft.NONE, List.of(), false);
 
     Verdict verdict =
         run(
@@ -181,7 +181,7 @@ class SizesTest {
   }
 
   private static Rehearsal guessing() {
-    return new Rehearsal(1, TimersLeft.NONE, List.of(1_024L));
+    return new Rehearsal(1, TimersLeft.NONE, List.of(1_024L), false);
   }
 
   private static Observations tooLarge() {

@@ -23,9 +23,10 @@ import java.util.List;
  * @param factor how many times the spec's span holds what the rehearsal left
  * @param timers those of the job's own that it left
  * @param guesses the factors that those seeds take in turn
+ * @param mayBufferRows whether seeds should ask {@link Foresight}
  */
-public record Rehearsal(long factor, TimersLeft timers, List<Long> guesses) {
-  public static final Rehearsal NONE = new Rehearsal(1, TimersLeft.NONE, List.of());
+public record Rehearsal(long factor, TimersLeft timers, List<Long> guesses, boolean mayBufferRows) {
+  public static final Rehearsal NONE = new Rehearsal(1, TimersLeft.NONE, List.of(), false);
   public static final Plan PLAN = Plan.FIRST.with(Twist.SMALL, Twist.ASIDE, Twist.NO_FAULTS);
 
   private static final long GOLDEN_ANGLE = 0x61C8864680B583EBL;
@@ -73,7 +74,8 @@ public record Rehearsal(long factor, TimersLeft timers, List<Long> guesses) {
         GUESSES.stream()
             .map(span -> factors.guessing(span.toMillis(), repeats))
             .filter(guess -> guessing && guess > factor)
-            .toList());
+            .toList(),
+        Foresight.suits(spec, seen));
   }
 
   /**
