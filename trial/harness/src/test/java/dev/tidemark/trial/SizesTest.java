@@ -164,20 +164,31 @@ class SizesTest {
 
   @Test
   void anInputEndsEarlyAtARestoreOfTheSameSeedWithFewerEvents() {
-    Verdict verdict =
-        run(
-            plan ->
-                ScriptedJob.seen(
-                    plan.endsAtMillis() == null || plan.has(Plan.Twist.NO_FAULTS) ? PASS : LOST,
-                    TimersLeft.NONE,
-                    Hindrance.NONE,
-                    List.of(
-                        new Happening(size(plan) / 100, "job", Happening.Kind.TRIGGER, 3, ""),
-                        new Happening(90_000, "job", Happening.Kind.RESTORE, 3, ""))));
+    Verdict verdict = run(plan -> losingAtARestore(plan, PASS));
 
     assertThat(verdict.findings().get(0).message()).contains("input ended at 0:00:02.000");
     assertThat(verdict.coverage()).contains(SpanCells.TRIMMED);
     assertThat(events()).containsOnlyOnce(ALL);
+  }
+
+  @Test
+  void butAWriteThatTheSeedLeftOpenIsLookedForAmongAllOfItsEvents() {
+    Verdict leftOpen = ScriptedJob.verdict(null, Ending.Kind.UNRESOLVED);
+
+    assertThat(run(plan -> losingAtARestore(plan, leftOpen)).outcome()).isEqualTo(Outcome.FAIL);
+    assertThat(events()).containsOnly(ALL);
+  }
+
+  /** When it restores depends on its size. */
+  private static Observations losingAtARestore(Plan plan, Verdict whole) {
+    Verdict endingEarly = plan.has(Plan.Twist.NO_FAULTS) ? PASS : LOST;
+    return ScriptedJob.seen(
+        plan.endsAtMillis() == null ? whole : endingEarly,
+        TimersLeft.NONE,
+        Hindrance.NONE,
+        List.of(
+            new Happening(size(plan) / 100, "job", Happening.Kind.TRIGGER, 3, ""),
+            new Happening(90_000, "job", Happening.Kind.RESTORE, 3, "")));
   }
 
   private static Rehearsal guessing() {

@@ -30,7 +30,7 @@ public record EarlyEnds(Spec spec, long seed, History history, Function<Plan, En
     if (!mayHideALoss(whole)) {
       return whole;
     }
-    for (Plan shorter : endsOf(whole.source())) {
+    for (Plan shorter : endsOf(whole.source(), whole.verdict().outcome() == Outcome.PASS)) {
       End end = judge.apply(shorter);
       if (end.verdict().outcome() == Outcome.FAIL && passesWithoutFaults(shorter)) {
         return end.with(
@@ -56,7 +56,11 @@ public record EarlyEnds(Spec spec, long seed, History history, Function<Plan, En
         || (verdict.findings().isEmpty() && verdict.ending() == Ending.Kind.UNRESOLVED);
   }
 
-  private List<Plan> endsOf(Plan whole) {
+  /**
+   * @param passed if not, a write was left open, and only this execution can show whether it is
+   *     lost
+   */
+  private List<Plan> endsOf(Plan whole, boolean passed) {
     List<Plan> ends = new ArrayList<>();
     skipsIn(history.of(whole).timeline()).forEach(atMillis -> ends.add(ending(whole, atMillis)));
     Contract contract = spec.contract();
@@ -64,7 +68,9 @@ public record EarlyEnds(Spec spec, long seed, History history, Function<Plan, En
     if (contract.upserts()
         && contract.basis() != Contract.Basis.WINDOW
         && Math.floorMod(seed, PlannedSeeds.GROUP) == RESTORE_TURN) {
-      atARestore(whole).map(end -> trimmedAtARestore(whole).orElse(end)).ifPresent(ends::add);
+      atARestore(whole)
+          .map(end -> passed ? trimmedAtARestore(whole).orElse(end) : end)
+          .ifPresent(ends::add);
     }
     return ends;
   }
