@@ -97,7 +97,8 @@ public final class Company {
         ImmutableBitSet.union(Arrays.stream(readers).map(each -> each.step.read).toList());
     RuntimeException stop = new IllegalStateException("a common step has not ended");
     try {
-      step.withColumns(columns).forEach(shelf, row -> give(row, readers));
+      RowSink all = readers.length == 1 ? readers[0].out : row -> give(row, readers);
+      step.withColumns(columns).forEach(shelf, all);
       stop = null;
     } catch (RuntimeException thrown) {
       stop = thrown;

@@ -59,8 +59,7 @@ final class Formulas {
   }
 
   Formula of(List<? extends RexNode> expressions, RelDataType input) {
-    if (expressions.stream()
-        .allMatch(each -> each instanceof RexInputRef || RexUtil.isNull(each))) {
+    if (onlyPick(expressions)) {
       return picking(
           expressions.stream()
               .mapToInt(each -> each instanceof RexInputRef column ? column.getIndex() : -1)
@@ -76,6 +75,12 @@ final class Formulas {
     } catch (CompileException | InvocationTargetException e) {
       throw new IllegalArgumentException("Error while compiling " + expressions, e);
     }
+  }
+
+  /** Whether each is a column or a null. */
+  static boolean onlyPick(List<? extends RexNode> expressions) {
+    return expressions.stream()
+        .allMatch(each -> each instanceof RexInputRef || RexUtil.isNull(each));
   }
 
   private Formula instanceOf(String java) throws CompileException, InvocationTargetException {

@@ -1,7 +1,6 @@
 package dev.tidemark.query.run;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -70,9 +69,10 @@ final class KeyMap<V> {
     for (int place = 0; place < size(); place++) {
       action.accept(rows.get(place), values.get(place));
     }
+    // The next keys are about as many. One hot bucket must not leave a wide table to all the others.
+    slots = new long[Math.max(FEWEST_SLOTS, 4 * Integer.highestOneBit(size()))];
     rows.clear();
     values.clear();
-    Arrays.fill(slots, 0);
   }
 
   private void insert(long slot) {

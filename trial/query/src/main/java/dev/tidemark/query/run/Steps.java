@@ -152,10 +152,22 @@ final class Steps {
   private Rows projected(Project project, ImmutableBitSet read, @Nullable Top top) {
     List<RexNode> columns = only(read, project.getProjects());
     RelNode input = project.getInput();
-    return RexOver.containsOver(columns, null)
-        ? Overs.of(columns, input, top, this)
-        : mapped(
-            of(input, RelOptUtil.InputFinder.bits(columns, null)), columns, input.getRowType());
+    if (RexOver.containsOver(columns, null)) {
+      return Overs.of(columns, input, top, this);
+    }
+    // Of two projections, one that only picks columns need not copy the row.
+    while (input instanceof Project below
+        && !below.containsOver()
+        && (Formulas.onlyPick(columns) || areColumns(below.getProjects()))) {
+      columns = RelOptUtil.pushPastProject(columns, below);
+      input = below.getInput();
+    }
+    return mapped(
+        of(input, RelOptUtil.InputFinder.bits(columns, null)), columns, input.getRowType());
+  }
+
+  private static boolean areColumns(List<RexNode> expressions) {
+    return expressions.stream().allMatch(RexInputRef.class::isInstance);
   }
 
   private Rows filtered(Filter filter, ImmutableBitSet read) {
