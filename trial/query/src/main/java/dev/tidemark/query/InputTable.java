@@ -166,8 +166,11 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
   }
 
   private static LongFunction<@Nullable Object> boxingOf(
-      Type held, RelDataType type, TrueEvents events) {
-    if (held.kind() == Type.Kind.TEXT) {
+      Field field, RelDataType type, TrueEvents events) {
+    Type held = field.type();
+    // Ids would only push the keys out.
+    boolean isAnId = field.draw() == Field.Draw.SERIAL || field.draw() == Field.Draw.UUID;
+    if (held.kind() == Type.Kind.TEXT && !isAnId) {
       return value -> events.texts.of(value, held);
     }
     boolean asItIs =
@@ -195,7 +198,7 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
     int[] read = IntStream.range(0, fields.size()).filter(at -> asked.get(places[at])).toArray();
     LongFunction<?>[] boxes =
         Arrays.stream(read)
-            .mapToObj(at -> boxingOf(fields.get(at).type(), inOrder.get(places[at]).getType(), now))
+            .mapToObj(at -> boxingOf(fields.get(at), inOrder.get(places[at]).getType(), now))
             .toArray(LongFunction<?>[]::new);
     int held = addsTime ? fields.size() : Lists.transform(fields, Field::name).indexOf(timeColumn);
     int time = held >= 0 && asked.get(places[held]) ? places[held] : -1;

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.calcite.rel.RelNode;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +90,12 @@ class LargeTablesTest {
 
   private static Multiset<List<@Nullable Object>> rows(String sql, Shelf shelf)
       throws SQLException {
+    Multiset<List<@Nullable Object>> rows = HashMultiset.create();
+    new Program(planOf(sql)).run(shelf, rows::add);
+    return rows;
+  }
+
+  private static RelNode planOf(String sql) {
     Workload workload =
         Scenarios.of(SPEC).create(1, LargeTablesTest.class.getClassLoader()).workload();
     TrueEvents events = new TrueEvents(SPEC.contract(), workload, () -> {});
@@ -100,9 +107,7 @@ class LargeTablesTest {
                 tables.put(
                     name,
                     new InputTable(tables.size(), input, DeclaredTypes.NONE, false, () -> events)));
-    Multiset<List<@Nullable Object>> rows = HashMultiset.create();
-    new Program(new Dialect(tables, tables, List.of()).plan(sql)).run(shelf, rows::add);
-    return rows;
+    return new Dialect(tables, tables, List.of()).plan(sql);
   }
 
   /** Each {term} is hidden from the shortcuts in the second run, which also has room for all. */
@@ -116,6 +121,7 @@ class LargeTablesTest {
         "SELECT * FROM (SELECT a.id, b.id AS other, ROW_NUMBER() OVER (PARTITION BY a.d ORDER BY b.n, b.id DESC, a.id) AS r FROM a LEFT JOIN b ON a.k = b.k AND b.n > a.n) WHERE {r <= 3}",
         "SELECT s, n, SUM(d), COUNT(DISTINCT k), MIN(ts) FROM a GROUP BY s, n",
         "SELECT s, n, COUNT(DISTINCT k, n), SUM(DISTINCT d), SUM(d / 7e0), AVG(d), STDDEV_POP(d / 7e0), MAX(ts), LISTAGG(s, '-') FROM a GROUP BY GROUPING SETS ((s, n), (n), ())",
+        "SELECT r FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k, n ORDER BY d) AS r FROM a) WHERE {r <= 4}",
         "SELECT DISTINCT n, k, s FROM a",
         "SELECT s, d FROM a EXCEPT ALL SELECT s, -d FROM a"
       })
@@ -175,6 +181,15 @@ class LargeTablesTest {
     Shelf shelf = new Shelf(null, () -> {}).spending(new Effort(30_000, () -> {}));
 
     assertThat(rows(sql.formatted(function), shelf)).hasSizeGreaterThan(300);
+  }
+
+  @Test
+  void aSearchForARowBeyondARankEndsAtTheFirst() {
+    String sql =
+        "SELECT * FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY d) AS r FROM a) WHERE r = 3";
+    Shelf shelf = new Shelf(null, () -> {}).spending(new Effort(100, () -> {}));
+
+    assertThat(Program.withoutColumns(planOf(sql)).hasARow(shelf)).isTrue();
   }
 
   @Test

@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One measure of a range of rows, both of whose ends only move forwards. */
 final class Frame {
+  /** So many take as long as a row takes to pass a step. */
+  private static final int ADDITIONS_PER_ROW = 32;
+
   private final Measure measure;
   private final List<@Nullable Object[]> rows;
   private Total total;
@@ -28,7 +31,7 @@ final class Frame {
       from++;
     }
     if (from < first) {
-      effort.spend(Math.max(0, to - first));
+      effort.spend(Math.max(0, to - first) / ADDITIONS_PER_ROW);
       total = measure.totals().get();
       from = first;
       to = first;

@@ -69,7 +69,8 @@ final class KeyMap<V> {
     for (int place = 0; place < size(); place++) {
       action.accept(rows.get(place), values.get(place));
     }
-    // The next keys are about as many. One hot bucket must not leave a wide table to all the others.
+    // The next keys are about as many. One hot bucket must not leave a wide table to all the
+    // others.
     slots = new long[Math.max(FEWEST_SLOTS, 4 * Integer.highestOneBit(size()))];
     rows.clear();
     values.clear();

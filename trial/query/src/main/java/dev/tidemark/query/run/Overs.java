@@ -49,14 +49,17 @@ final class Overs {
           passes.computeIfAbsent(call.partition, first -> new TreeMap<>()).put(types.size(), call);
           types.add(over.getType());
         });
+    int most = top == null ? Integer.MAX_VALUE : Math.max(1, top.rows());
+    boolean onlyCounts =
+        top != null
+            && projection.stream()
+                .allMatch(each -> each instanceof RexOver || RexUtil.isNull(each));
     for (var pass : passes.entrySet()) {
+      Key key = new Key(pass.getKey());
       rows =
-          pass(
-              rows,
-              new Key(pass.getKey()),
-              pass.getValue(),
-              types.size(),
-              top == null ? Integer.MAX_VALUE : Math.max(1, top.rows()));
+          onlyCounts
+              ? counted(rows, key, types.size(), most)
+              : pass(rows, key, pass.getValue(), types.size(), most);
     }
     List<String> names = IntStream.range(0, types.size()).mapToObj(place -> "f" + place).toList();
     return steps.mapped(
@@ -79,6 +82,29 @@ final class Overs {
               byColumn.forEach((column, call) -> call.fill(partition, column, shelf.effort));
               partition.forEach(out::accept);
             });
+  }
+
+  /**
+   * If nobody reads which row has which number, they are numbered as they come. So a search for a
+   * row beyond a rank ends with the first partition that has one.
+   */
+  private static Rows counted(Rows rows, Key key, int width, int most) {
+    return (shelf, out) ->
+        Buckets.byKey(
+            (same, wide) -> rows.forEach(same, row -> wide.accept(Arrays.copyOf(row, width))),
+            key,
+            shelf,
+            (own, row) -> {
+              if (own.size() < most) {
+                own.add(row);
+                // A row that comes back from a bucket may have been given already.
+                if (row[width - 1] == null) {
+                  row[width - 1] = (long) own.size();
+                  out.accept(row);
+                }
+              }
+            },
+            given -> {});
   }
 
   private static RexShuttle replacing(Function<RexOver, RexNode> replacement) {
