@@ -8,8 +8,10 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +115,16 @@ public final class Program {
   /** Whether another has the same instructions and constants. */
   public boolean isLike(Program other) {
     return Arrays.equals(steps, other.steps) && Arrays.equals(initial, other.initial);
+  }
+
+  /** The registers that its instructions or its boundaries read or write. */
+  public BitSet usedRegisters() {
+    BitSet used = new BitSet();
+    for (Step step : steps) {
+      IntStream.of(step.result, step.first, step.second, step.third).forEach(used::set);
+    }
+    boundaries.forEach(each -> IntStream.of(each.left(), each.right()).forEach(used::set));
+    return used;
   }
 
   /** Its comparisons and roundings. */

@@ -3,7 +3,12 @@ package dev.tidemark.workload.aim;
 import dev.tidemark.spec.expression.Boundary;
 import dev.tidemark.spec.expression.Type;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A record of a {@link Step.Compute}. */
@@ -16,6 +21,10 @@ final class Computed extends Node {
     private final Boundary[] ofDoubles;
     private final int[] places;
     private final int[] targets;
+
+    /** For each value that it makes, a place in the incoming record, or a register's complement. */
+    private final int[] origins;
+
     private @Nullable Computed inHand;
 
     Runner(Step.Compute step) {
@@ -25,8 +34,23 @@ final class Computed extends Node {
           step.program().boundaries().stream()
               .filter(boundary -> boundary.operands() == Type.Kind.FLOATING)
               .toArray(Boundary[]::new);
-      places = step.loads().keySet().stream().mapToInt(Integer::intValue).toArray();
-      targets = step.loads().values().stream().mapToInt(value -> value.register()).toArray();
+      BitSet used = step.program().usedRegisters();
+      IntStream.of(step.filter()).filter(register -> register >= 0).forEach(used::set);
+      // Most fields only pass through a stage, and need no register for that.
+      Map<Integer, Integer> idle = new HashMap<>();
+      Map<Integer, Integer> loaded = new LinkedHashMap<>();
+      step.loads()
+          .forEach(
+              (place, value) ->
+                  (used.get(value.register()) ? loaded : idle).put(value.register(), place));
+      places = loaded.values().stream().mapToInt(Integer::intValue).toArray();
+      targets = loaded.keySet().stream().mapToInt(Integer::intValue).toArray();
+      origins =
+          IntStream.concat(
+                  IntStream.of(step.carried()),
+                  IntStream.of(step.results())
+                      .map(register -> idle.getOrDefault(register, ~register)))
+              .toArray();
     }
 
     private long[] run(Computed record, long[] incoming) {
@@ -83,13 +107,10 @@ final class Computed extends Node {
     }
     long[] registers = runner.run(this, incoming);
     Step.Compute step = runner.step;
-    long[] made = new long[step.carried().length + step.results().length];
-    int next = 0;
-    for (int place : step.carried()) {
-      made[next++] = incoming[place];
-    }
-    for (int register : step.results()) {
-      made[next++] = registers[register];
+    int[] origins = runner.origins;
+    long[] made = new long[origins.length];
+    for (int i = 0; i < made.length; i++) {
+      made[i] = origins[i] >= 0 ? incoming[origins[i]] : registers[~origins[i]];
     }
     passes &= step.filter() < 0 || registers[step.filter()] == 1;
     values = made;

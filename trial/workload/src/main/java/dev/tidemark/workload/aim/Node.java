@@ -3,9 +3,7 @@ package dev.tidemark.workload.aim;
 import dev.tidemark.workload.draw.Dice;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +30,9 @@ abstract class Node {
 
   private boolean stale = true;
 
+  /** By the walk in hand. A set would ask for identity hashes, which are dear inside a trial. */
+  private boolean isFound;
+
   /** Sets {@link #time}, {@link #passes} and {@link #values}. */
   abstract void compute();
 
@@ -54,7 +55,9 @@ abstract class Node {
   final void changed() {
     if (!stale) {
       stale = true;
-      readers.forEach(Node::changed);
+      for (int i = 0; i < readers.size(); i++) {
+        readers.get(i).changed();
+      }
     }
   }
 
@@ -94,10 +97,13 @@ abstract class Node {
 
   /** Those of one class among itself and all that it is made from. */
   final <T extends Node> List<T> lineage(Class<T> kind) {
-    return walk(List.of(this), node -> node.fresh().sources()).stream()
-        .filter(kind::isInstance)
-        .map(kind::cast)
-        .toList();
+    List<T> found = new ArrayList<>();
+    for (Node node : walk(List.of(this), each -> each.fresh().sources())) {
+      if (kind.isInstance(node)) {
+        found.add(kind.cast(node));
+      }
+    }
+    return found;
   }
 
   /** The windows that it is made from with no other window between. */
@@ -117,14 +123,23 @@ abstract class Node {
   private static List<Node> walk(
       List<? extends Node> first, Function<Node, List<? extends Node>> next) {
     List<Node> found = new ArrayList<>(first);
-    Set<Node> seen = new HashSet<>(first);
-    for (int i = 0; i < found.size(); i++) {
-      for (Node node : next.apply(found.get(i))) {
-        if (seen.add(node)) {
-          found.add(node);
+    for (Node node : first) {
+      node.isFound = true;
+    }
+    try {
+      for (int i = 0; i < found.size(); i++) {
+        for (Node node : next.apply(found.get(i))) {
+          if (!node.isFound) {
+            node.isFound = true;
+            found.add(node);
+          }
         }
       }
+      return found;
+    } finally {
+      for (Node node : found) {
+        node.isFound = false;
+      }
     }
-    return found;
   }
 }
