@@ -1,13 +1,14 @@
-# Two dozen small stages make loading a spec take minutes
+# Two dozen small stages made loading a spec take minutes
 
-Status: open.
+Status: fixed in 0.10.0.
 
-**Found by** a model, testing the limits.
+**Found by** a model, testing the limits. `check` on `flink-desks` took 25 CPU-seconds, 88 with 12 more stages, and 272 with 24.
 
-**How it shows.** `check` on `flink-desks` takes 25 CPU-seconds, 88 with 12 more stages, and 272 with 24. A contract may have 64.
+**Cause.** The search for scenes is bounded in steps, but each scene ran every mutant that was left through all the stages. Those that are left after the first scenes mostly change nothing.
 
-**Cause.** The search for scenes is bounded in steps, but each step aims and evaluates every mutant through all the stages. In a profile, over half of the time is `Aimer` and a quarter `RuleMutants`.
+**Fix.** A mutant's changed stage is first tried on the records that the contract itself has made. If it gives the same, the mutant's rows are the same, and it is not run. The search tries the same scenes, and finds the same.
+With 24 more stages, loading and the first seed took 98 CPU-seconds on a busy machine, where the plain example took 37. Before, they had not ended after 210.
 
-**What is left.** No fix has been tried yet. A search should compute only the stages from the changed one on.
+**Test.** `RuleMutantsTest.aMutantThatIsSparedItsRunWouldHaveGivenTheSameRows`.
 
-**Test.** `checks/open-bugs/run stress/many-stages-stall-the-scene-search`.
+**Left.** Aiming is now most of the search, and grows with the boundaries times the stages before them.

@@ -17,4 +17,6 @@ We first took the sketch for the whole cause. With only that mended, the job loa
 
 **Test.** `QueryBoundariesTest.theColumnsOfAWideProjectionShareAStage`. The other three changes have no test that fails without them.
 
-**Left.** Aiming still grows with the square of the columns, since each boundary's search computes all of them.
+**Later.** A record now keeps its registers for the searches of all its boundaries, and a mutant's rows are flattened only if they differ. On a busy machine, loading and the first seed went from 157 CPU-seconds to 139, which is near the noise.
+
+**Left.** The rest is flat: planning and running 300 mutants of 150 columns, Flink's own planner, and the JVM's compilers.
