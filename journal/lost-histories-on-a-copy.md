@@ -37,7 +37,7 @@ A branch can only show that a row is given. Any row that it does not give goes t
 
 A branch is played before it is known to be needed, as only the whole prediction tells which rows are strange. Keeping each copy until then would take the model's memory once for each restart.
 So a restart gets none if the surviving history wrote all of its rows again, or if the model has given under half as many rows as the job. A branch first fires only the timers that its watermark had reached, and the rest only if a row is left.
-One copy is alive at a time. Copying was about a third of the branches' time.
+One copy is alive at a time. Copying was about two fifths of the branches' time.
 
 ## Wrong guesses
 
