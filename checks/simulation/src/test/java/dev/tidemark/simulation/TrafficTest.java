@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.simulation.traffic.Burst;
 import dev.tidemark.simulation.traffic.BurstScore;
+import dev.tidemark.simulation.traffic.FullSize;
+import dev.tidemark.simulation.traffic.FullSizeScore;
 import dev.tidemark.simulation.traffic.Played;
 import dev.tidemark.simulation.traffic.Score;
 import dev.tidemark.simulation.traffic.Traffic;
@@ -23,6 +25,14 @@ class TrafficTest {
 
     assertThat(played.onlySoundRunsPassed()).isTrue();
     assertThat(score.factorOnMeanShare(0.95)).as("%s", score).isLessThan(factor);
+  }
+
+  @Test
+  void fiveFullSizeJobsLoseLittleToNewRunnersThoughTheLeaderIsLost() {
+    Played played = SimulatedSite.play(FullSize.burst(1, 32, 40_000, 4, 5_000, true));
+
+    assertThat(played.onlySoundRunsPassed()).isTrue();
+    assertThat(played.runnersPerSlot()).as("%s", new FullSizeScore(played)).isLessThan(4);
   }
 
   /** A slot needs four runners for the commits, and about five for the small runs. */

@@ -321,8 +321,13 @@ public final class HeldTrials {
     running.forEach(
         (id, slot) -> {
           int unwanted = heartbeatsUnwanted.getOrDefault(id, 0);
-          if (unwanted > GRACE_HEARTBEATS || (unwanted > 0 && still.contains(id))) {
+          // A runner that opens a commit cannot be cancelled, and has little to lose.
+          boolean isInTheWay = !waiting.isEmpty() && warmth.isChanging(slot) && slot.steps() == 0;
+          if (unwanted > GRACE_HEARTBEATS || (unwanted > 0 && (still.contains(id) || isInTheWay))) {
             slot.interrupt();
+          } else if (unwanted > 0) {
+            // The trial may not have begun when it was first cancelled.
+            slot.cancel(id.seed());
           }
         });
     return new Heartbeat(worker, progress, notRunning().toList(), leaving);

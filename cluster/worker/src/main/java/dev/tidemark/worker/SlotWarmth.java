@@ -13,6 +13,7 @@ import java.util.Set;
 final class SlotWarmth {
   private final Map<TrialSlot, String> lastCommits = new HashMap<>();
   private final Set<TrialSlot> looking = new HashSet<>();
+  private final Set<TrialSlot> changing = new HashSet<>();
 
   void looks(TrialSlot slot) {
     looking.add(slot);
@@ -20,7 +21,17 @@ final class SlotWarmth {
 
   void takes(TrialSlot slot, Lease.Trial trial) {
     looking.remove(slot);
+    if (isWarmFor(trial, slot)) {
+      changing.remove(slot);
+    } else {
+      changing.add(slot);
+    }
     lastCommits.put(slot, trial.id().commit());
+  }
+
+  /** Whether the slot's present trial is of another commit than its last. */
+  boolean isChanging(TrialSlot slot) {
+    return changing.contains(slot);
   }
 
   void turnsToOtherWork(TrialSlot slot) {

@@ -11,6 +11,7 @@ import dev.tidemark.worker.runner.Subject;
 import dev.tidemark.worker.supervision.Launcher;
 import dev.tidemark.worker.supervision.RunnerMemory;
 import dev.tidemark.worker.supervision.Slot;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,6 +85,23 @@ class HeldTrialsTest {
     assertThat(held.take(slot, () -> true)).isNull();
     lease(trial("a", 3));
     assertThat(held.poll(new RunnerSlot(new Slot(neverUsed)))).isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, false", "b, true"})
+  void aDroppedTrialEndsOnlyARunnerThatIsStillOpeningItsCommit(String commit, boolean ends) {
+    List<String> calls = new ArrayList<>();
+    TrialSlot watched = noting(calls);
+    lease(trial("a", 1));
+    TrialId first = held.poll(watched).trial().id();
+    held.finish(first, new Report.Result("a", Verdict.inconclusive(1, ""), 0, 0, null));
+    lease(trial(commit, 2), trial("c", 3));
+    held.drop(List.of(held.poll(watched).trial().id()));
+    calls.clear();
+
+    held.heartbeat();
+
+    assertThat(calls).containsExactly(ends ? "interrupt" : "cancel");
   }
 
   @Test
@@ -174,6 +192,21 @@ class HeldTrialsTest {
 
   private void lease(Lease.Trial... trials) {
     held.add(Lease.of(List.of(trials))).forEach(commit -> held.fetched(commit, SUBJECT, source));
+  }
+
+  /** A slot that has made no step, and notes how it is told to stop. */
+  private TrialSlot noting(List<String> calls) {
+    return (TrialSlot)
+        Proxy.newProxyInstance(
+            TrialSlot.class.getClassLoader(),
+            new Class<?>[] {TrialSlot.class},
+            (proxy, method, arguments) -> {
+              if (List.of("cancel", "interrupt").contains(method.getName())) {
+                calls.add(method.getName());
+                return null;
+              }
+              return method.invoke(slot, arguments);
+            });
   }
 
   private void finishOne() {

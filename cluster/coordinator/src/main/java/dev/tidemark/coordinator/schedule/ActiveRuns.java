@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -169,7 +170,8 @@ final class ActiveRuns {
     begun.forEach(costs::learn);
     StartCost.meanOf(begun.stream().flatMap(queue -> queue.pace.start().stream()).toList())
         .ifPresent(fleet::measured);
-    oldestFirst().forEach(queue -> queue.cost = costs.of(queue, fleet.start()));
+    oldestFirst().forEach(queue -> queue.costs(costs.of(queue, fleet.start())));
+    fleet.runs(meanTrialMillis());
     if (nowMillis - chargedAtMillis >= CHARGE_MILLIS) {
       charge(Math.min(nowMillis - chargedAtMillis, Fleet.SILENCE_MILLIS));
       chargedAtMillis = nowMillis;
@@ -180,6 +182,12 @@ final class ActiveRuns {
     inOrder()
         .filter(queue -> queue.hadTurn || queue.heldTrials() > 0 || !queue.isHungry())
         .forEach(begun::add);
+  }
+
+  /** Over the fleet's slots. */
+  private double meanTrialMillis() {
+    return begun.stream().mapToDouble(queue -> queue.cost.millis() * queue.servingSlots).sum()
+        / fleet.slots();
   }
 
   /** Goes by what heartbeats show, since the result of a long or hanging trial comes too late. */
@@ -321,6 +329,7 @@ final class ActiveRuns {
         trial ->
             !has.contains(trial)
                 && nowMillis - requireNonNull(agent.holds.get(trial)).sinceMillis >= graceMillis);
+    boolean isNews = false;
     for (TrialId trial : has) {
       if (!agent.holds.containsKey(trial)
           && !claims.landing(trial)
@@ -331,7 +340,28 @@ final class ActiveRuns {
                           && !q.quorum.doubts(agent, trial.seed())
                           && !q.findings.hasWordOf(agent, trial.seed()))) {
         take(agent, new Lease.Trial(trial, null), nowMillis);
+        isNews = true;
       }
     }
+    if (isNews && agent.serving == null && nowMillis - agent.joinedAtMillis < Fleet.MUSTER_MILLIS) {
+      leaveWhereItIs(agent);
+    }
+  }
+
+  /** A new leader that dealt the workers out afresh would cost most of them their runners. */
+  private void leaveWhereItIs(WorkerState agent) {
+    agent.holds.keySet().stream()
+        .collect(Collectors.groupingBy(TrialId::commit, TreeMap::new, Collectors.counting()))
+        .entrySet()
+        .stream()
+        .filter(held -> 2 * held.getValue() >= agent.info.slots())
+        .max(Map.Entry.comparingByValue())
+        .flatMap(held -> of(held.getKey()).stream().filter(RunQueue::isHungry).findFirst())
+        .ifPresent(
+            queue -> {
+              queue.hadTurn = true;
+              queue.hasItsPlace = true;
+              divisionOf(queue).serves(agent, queue);
+            });
   }
 }

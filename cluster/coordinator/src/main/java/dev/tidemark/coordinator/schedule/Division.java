@@ -27,7 +27,7 @@ final class Division {
   /**
    * A small run needs at most so long of the whole fleet, beyond what starting all its slots costs.
    */
-  private static final double SMALL_RUN_MILLIS = 5_000;
+  static final double SMALL_RUN_MILLIS = 5_000;
 
   private final Fleet fleet;
   private final Map<String, TeamLine> lines = new TreeMap<>();
@@ -75,6 +75,15 @@ final class Division {
     }
   }
 
+  /** The worker is free for whichever team lacks most. */
+  void releases(WorkerState agent) {
+    agent.serve(null);
+    TeamLine former = homes.remove(agent);
+    if (former != null) {
+      former.slots -= agent.info.slots();
+    }
+  }
+
   /** Books the CPU time that each team has used since the last call. */
   void charge(Map<TeamLine, Double> usedMillis, long elapsedMillis) {
     homes
@@ -113,6 +122,7 @@ final class Division {
   /** Brings the lines' order, and the slots that each should have, up to date. */
   void divide() {
     for (TeamLine line : lines()) {
+      line.shortestFirst.forEach(this::withdrawCreditOnAWrongGuess);
       line.settle();
       line.wantedSlots = 0;
       line.express = expressOf(line);
@@ -131,18 +141,30 @@ final class Division {
     }
   }
 
+  private void withdrawCreditOnAWrongGuess(RunQueue queue) {
+    queue.hasCredit &= queue.hasItsPlace || isSmall(queue);
+  }
+
+  private boolean isSmall(RunQueue queue) {
+    return queue.wholeMillis() <= smallMillis();
+  }
+
+  private double smallMillis() {
+    return (SMALL_RUN_MILLIS + fleet.startMillis()) * fleet.slots();
+  }
+
   /**
    * A team has credit for one small run, which comes back at the pace of its share. What it owes
    * for large runs does not count, or the first team of a burst would have none.
    */
   private @Nullable RunQueue expressOf(TeamLine line) {
-    double smallMillis = (SMALL_RUN_MILLIS + fleet.startMillis()) * fleet.slots();
     RunQueue small =
         line.shortestFirst.stream()
-            .filter(queue -> queue.isHungry() && queue.wholeMillis() <= smallMillis)
+            .filter(
+                queue -> queue.isHungry() && isSmall(queue) && !queue.width.hasAllThatAGuessEarns())
             .findFirst()
             .orElse(null);
-    if (small != null && !small.hasCredit && line.creditUsedMillis <= smallMillis) {
+    if (small != null && !small.hasCredit && line.creditUsedMillis <= smallMillis()) {
       small.hasCredit = true;
       double startsMillis = small.trialsLeft() * small.startMillis();
       line.creditUsedMillis += small.wholeMillis() + Math.min(small.wholeMillis(), startsMillis);

@@ -53,6 +53,7 @@ final class Fleet {
   private long musteredAtMillis;
   private int joined;
   private int slots;
+  private double trialMillis;
   private StartCost start = StartCost.UNMEASURED;
   private final Set<String> harnesses = new HashSet<>();
   private FleetSize usual;
@@ -238,6 +239,10 @@ final class Fleet {
     return known.length == 0 ? 0 : known[known.length / 2];
   }
 
+  void runs(double meanTrialMillis) {
+    trialMillis = meanTrialMillis;
+  }
+
   void measured(StartCost cost) {
     start = cost;
   }
@@ -256,7 +261,7 @@ final class Fleet {
    * with one commit. A start then costs them about a tenth.
    */
   double turnMillis() {
-    return Math.max(SHORTEST_TURN_MILLIS, STARTS_PER_TURN * start.millis());
+    return Math.max(SHORTEST_TURN_MILLIS, STARTS_PER_TURN * start.millisBeside(trialMillis));
   }
 
   Workers view(long nowMillis) {

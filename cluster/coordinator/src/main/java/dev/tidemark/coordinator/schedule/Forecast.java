@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.coordinator.state.Plan;
 import dev.tidemark.protocol.message.Standing;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ final class Forecast {
 
   private final Map<RunQueue, Standing> standings = new HashMap<>();
   private final Map<RunQueue, Integer> coresByRun;
+  private final Map<RunQueue, List<Spread.Running>> runningByRun = new HashMap<>();
   private final Fleet fleet;
   private final UsualShares usualShares;
 
@@ -31,6 +33,7 @@ final class Forecast {
   Forecast(ActiveRuns active, Fleet fleet) {
     this.fleet = fleet;
     coresByRun = active.coresByRun();
+    fleet.all().forEach(agent -> noteRunning(agent, active));
     usualShares = active.usualShares;
     turnoverMillis =
         active.begun().stream()
@@ -39,6 +42,21 @@ final class Forecast {
                 .sum()
             / fleet.slots();
     add(active.background, add(active.foreground, 0));
+  }
+
+  private void noteRunning(WorkerState agent, ActiveRuns active) {
+    agent.holds.forEach(
+        (trial, hold) -> {
+          for (RunQueue queue : active.of(trial.commit())) {
+            if (queue.pace.timedTrials() > 0 && queue.needed.needs(trial.seed())) {
+              boolean cold = hold.clean || !queue.roster.proven(agent);
+              double ageMillis = hold.runningMillis() - (cold ? queue.startMillis() : 0);
+              runningByRun
+                  .computeIfAbsent(queue, any -> new ArrayList<>())
+                  .add(new Spread.Running(ageMillis, queue.pace.expectedMillis(trial.seed())));
+            }
+          }
+        });
   }
 
   @Nullable Standing of(RunQueue queue) {
@@ -133,7 +151,10 @@ final class Forecast {
   private double lastTrialMillis(RunQueue queue) {
     boolean cold = !queue.roster.anyProven() || queue.plan.seeds().size() <= fleet.slots();
     double wholeMillis = queue.cost.millis() + (cold ? queue.startMillis() : 0);
-    return Math.max(wholeMillis / 10, wholeMillis - queue.lastTrialsAgeMillis);
+    double usualMillis = Math.max(wholeMillis / 10, wholeMillis - queue.lastTrialsAgeMillis);
+    // The trials that run as its last seed goes out will be much like those that run now.
+    List<Spread.Running> running = runningByRun.getOrDefault(queue, List.of());
+    return Math.max(usualMillis, queue.pace.spread.untilLastMillis(running));
   }
 
   private double dueMillis(RunQueue queue) {

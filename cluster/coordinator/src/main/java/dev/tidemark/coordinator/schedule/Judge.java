@@ -145,6 +145,7 @@ final class Judge {
     locating |= runsOf(new TrialId(result.commit(), seed)).isEmpty() && result.sharedRunner();
     Set<String> fellShort = new HashSet<>();
     for (RunQueue queue : runsOf(new TrialId(result.commit(), seed))) {
+      queue.stragglers.ended(agent, result, clock.monotonicMillis());
       queue.timed(agent, result, hold, clock.epochMillis());
       locating |= result.sharedRunner() && queue.needed.awaitsClean(seed);
       alone |= queue.earlyRechecks.hadOneMachine(seed);

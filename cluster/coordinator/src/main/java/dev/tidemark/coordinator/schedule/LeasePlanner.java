@@ -13,10 +13,9 @@ import org.jspecify.annotations.Nullable;
  * Chooses the trials of one lease.
  *
  * <p>Runs are tried in their {@link RunOrder}. One whose {@link WorkerShare} is full is passed over
- * unless its team has no other work. One that has too little work for another runner, or that loops
- * and has its few cores, is passed over unless no team has. Background runs come last. A worker
- * gets a trial for each slot, and a backlog that carries it through an election and shrinks as the
- * run ends.
+ * unless its team has no other work. One whose {@link Width} is full, or that loops and has its few
+ * cores, is passed over unless no team has. Background runs come last. A worker gets a trial for
+ * each slot, and a backlog that carries it through an election and shrinks as the run ends.
  */
 final class LeasePlanner {
 
@@ -30,16 +29,16 @@ final class LeasePlanner {
   private static final double FETCH_AHEAD_MILLIS = 10_000;
 
   /** Worth a core that has fresh seeds to run. Its recheck may yet have to follow it. */
-  private static final Lateness STUCK = new Lateness(3, 2 * BACKLOG_MILLIS, 2);
+  private static final Lateness STUCK = new Lateness(3, 2 * BACKLOG_MILLIS, 2, false);
 
   /** Worth a core that a later run could use. */
-  private static final Lateness VERY_LATE = new Lateness(3, 2 * BACKLOG_MILLIS, 3);
+  private static final Lateness VERY_LATE = new Lateness(3, 2 * BACKLOG_MILLIS, 3, false);
 
   /** The same, while no trial of the run has ended. */
-  private static final Lateness UNHEARD_OF = new Lateness(0, 30_000, 3);
+  private static final Lateness UNHEARD_OF = new Lateness(0, 30_000, 3, false);
 
   /** Worth a core that would idle. */
-  private static final Lateness LATE = new Lateness(1.5, 200, 3);
+  private static final Lateness LATE = new Lateness(1.5, 200, 3, true);
 
   private final ActiveRuns active;
   private final Fleet fleet;
@@ -57,6 +56,7 @@ final class LeasePlanner {
       return List.of();
     }
     List<Lease.Trial> dealt = new ArrayList<>();
+    FalseStarts.callOff(agent, active, nowMillis);
     probe(agent, dealt, nowMillis, epochMillis);
     if (agent.onProbation() && agent.holds.isEmpty()) {
       witnessFirst(agent, dealt, nowMillis);
@@ -91,11 +91,11 @@ final class LeasePlanner {
             }
             looping.add(queue);
           }
-          if (!queue.repaysStartOf(agent)) {
+          if (!queue.width.admits(agent)) {
             wideEnough.add(queue);
             return false;
           }
-          if (!queue.wants(agent, nowMillis)) {
+          if (!queue.wants(agent, nowMillis) || queue.width.leavesToItsTeam(agent)) {
             passedOver.add(queue);
             return false;
           }
@@ -109,7 +109,10 @@ final class LeasePlanner {
           return busy;
         };
     if (RunOrder.offer(active, division, agent, nowMillis, inTurn, outOfTurn)
-        || wideEnough.stream().anyMatch(fills)) {
+        || wideEnough.stream()
+            .filter(queue -> queue.width.gainsFromAnIdleWorker())
+            .sorted(Comparator.comparingDouble(queue -> -queue.width.millisPerSlot()))
+            .anyMatch(fills)) {
       return;
     }
     looping.sort(Comparator.comparingInt(RunQueue::heldTrials));
@@ -138,7 +141,8 @@ final class LeasePlanner {
 
   /** Gives a sound worker one trial of a run that it has joined ahead of its turn. */
   private void probe(WorkerState agent, List<Lease.Trial> dealt, long nowMillis, long epochMillis) {
-    if (!agent.isCredible() || (agent.serving != null && agent.serving.keepsItsWorkers())) {
+    if (!agent.isCredible()
+        || (agent.serving != null && agent.serving.keepsItsWorkers(nowMillis))) {
       return;
     }
     for (RunQueue queue : probes.wanting(agent)) {
@@ -183,6 +187,7 @@ final class LeasePlanner {
       hand(agent, trial, dealt, nowMillis);
       queue.leased(epochMillis);
       queue.hadTurn = true;
+      queue.hasItsPlace |= queue.isTimed();
       if (queue.isHungry()) {
         active.divisionOf(queue).serves(agent, queue);
       }

@@ -24,6 +24,8 @@ final class Pace {
   static final int COSTLY_GUESS = 3;
   private static final int FEWEST_SETTLED = 8;
 
+  final Spread spread = new Spread();
+
   private final Mean all = new Mean();
   private final Mean cheap = new Mean();
   private final Mean costly = new Mean();
@@ -55,6 +57,7 @@ final class Pace {
     long seed = result.verdict().seed();
     long wallMillis = result.wallMillis();
     if (!timedIfFirst(worker, result, slotMillis, isAside)) {
+      spread.add((double) wallMillis, all.count == 0 ? (double) wallMillis : expectedMillis(seed));
       (Shortcuts.takenBy(seed) ? settledCheap : settledCostly).add(wallMillis);
     }
     if (!isWorkersFirst) {

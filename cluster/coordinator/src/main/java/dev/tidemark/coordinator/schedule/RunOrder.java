@@ -37,7 +37,7 @@ final class RunOrder {
     }
     RunQueue present = agent.serving;
     if (present != null
-        && present.keepsItsWorkers()
+        && present.keepsItsWorkers(nowMillis)
         && active.divisionOf(present).equals(division)
         && early.add(present)
         && taker.test(present)) {

@@ -31,6 +31,7 @@ final class RunQueue {
   final Pace pace = new Pace();
   final Arrears arrears = new Arrears();
   final WorkerShare share;
+  final Width width;
   final LoopWatch loops;
   final CleanRechecks clean;
   final EarlyRechecks earlyRechecks;
@@ -67,6 +68,15 @@ final class RunQueue {
 
   /** Whether a trial other than its probe was leased. */
   boolean hadTurn;
+
+  /**
+   * Whether it had a turn on more than a guess. Until then, the runs that it passed may pass it
+   * back.
+   */
+  boolean hasItsPlace;
+
+  private boolean isTimed;
+  private boolean isInherited;
 
   /** Epoch millis, or 0 until it happens. */
   private long leasedAtMillis;
@@ -109,6 +119,7 @@ final class RunQueue {
             () -> millisAhead.applyAsDouble(this),
             () -> this.line.fairSlots,
             nowMillis);
+    width = new Width(this, fleet);
     firstRemaining = run.remaining();
     loops = new LoopWatch(fleet, pace);
 
@@ -140,25 +151,25 @@ final class RunQueue {
     return run.remaining() <= firstRemaining / 2;
   }
 
-  /** The CPU time that it needed when this leader first saw it. */
+  /** The CPU time that it needed when it came. An election makes no large run a small one. */
   double wholeMillis() {
-    return cost.millis() * (firstRemaining + needed.bulkOfRechecks());
+    return cost.millis()
+        * ((isInherited ? plan.seeds().size() : firstRemaining) + needed.bulkOfRechecks());
   }
 
   /** What a new runner costs it. */
   double startMillis() {
-    return pace.start().orElse(fleet.start()).millis();
+    return pace.start().orElse(fleet.start()).millisBeside(cost.millis());
   }
 
-  /**
-   * Whether the worker is warm for it, or each slot would still get more work than its runner
-   * costs. So a small run takes few slots, and nobody joins a run for its last seeds.
-   */
-  boolean repaysStartOf(WorkerState agent) {
-    return equals(agent.serving)
-        || !isHungry()
-        || servingWorkers < WorkerShare.FEWEST_WORKERS
-        || servingSlots * startMillis() < trialsLeft() * cost.millis();
+  void costs(TrialCosts.Cost latest) {
+    cost = latest;
+    isTimed = latest.isTimed() || probeMillis > 0;
+  }
+
+  /** Whether its cost is more than a guess from its number of events. */
+  boolean isTimed() {
+    return isTimed;
   }
 
   /**
@@ -167,7 +178,11 @@ final class RunQueue {
    * and any other keeps its last if that can end it within a turn. Cold trials do not tell, and the
    * worker has just paid for their runners.
    */
-  boolean keepsItsWorkers() {
+  boolean keepsItsWorkers(long nowMillis) {
+    if (!fleet.mustered(nowMillis) && isHungry()) {
+      // A new leader cannot divide the fleet before it has heard from all of it.
+      return true;
+    }
     if (fleet.all().size() > WorkerShare.FEWEST_WORKERS || !run.running() || !isHungry()) {
       return false;
     }
@@ -214,14 +229,19 @@ final class RunQueue {
     double millis = pace.warmMillis() / share.typicalSlowness();
     int turns = agent.holds.size() / agent.info.slots() + 1;
     double ownMillis = turns * millis * agent.slowness;
+    double freshMillis =
+        servingSlots == 0
+            ? freshMillis()
+            : Math.max(freshMillis(), share.workMillis(freshLeft()) / servingSlots);
     return share.hasOtherThan(agent)
         && heldTrials() > 0
-        && ownMillis > freshMillis() + share.quickSlowness() * millis + TAIL_SLACK_MILLIS;
+        && ownMillis > freshMillis + share.quickSlowness() * millis + TAIL_SLACK_MILLIS;
   }
 
   void avoidEarlierLeases() {
     needed.fresh.avoidEarlierLeases();
     pace.inherited();
+    isInherited = true;
   }
 
   /** A probe or a clean trial runs cold, and would mislead whatever is planned from the pace. */

@@ -13,6 +13,17 @@ record StartCost(double loadingMillis, double warmingMillis) {
   /** About what a small Flink job's runner costs. */
   static final StartCost UNMEASURED = new StartCost(10_000, 0);
 
+  /** A runner of a team's full-size job costs about so much, or up to twice that. */
+  private static final double LEAST_FOR_LONG_TRIALS_MILLIS = 30_000;
+
+  /**
+   * For trials of that length. Long ones differ from each other by more than a start, and their
+   * compiling goes on after the first, so what is measured among them is often far too little.
+   */
+  double millisBeside(double trialMillis) {
+    return Math.max(millis(), Math.min(LEAST_FOR_LONG_TRIALS_MILLIS, trialMillis / 2));
+  }
+
   double millis() {
     return loadingMillis + warmingMillis;
   }

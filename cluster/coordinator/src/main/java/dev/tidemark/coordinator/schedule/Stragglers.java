@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.protocol.message.Lease;
+import dev.tidemark.protocol.message.Report;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -12,6 +13,11 @@ final class Stragglers {
   private static final double SLOW = 1.5;
 
   /**
+   * A copy of a seed that has more work only begins that work again, so it waits so much longer.
+   */
+  private static final double SLOW_SEED = 4;
+
+  /**
    * @param turns how many trials its slot had to run first
    * @param holder null if it was handed out for another run
    * @param cold whether the holder had yet to finish a trial of the commit
@@ -19,7 +25,7 @@ final class Stragglers {
   private record Handed(long atMillis, int turns, @Nullable WorkerState holder, boolean cold) {}
 
   /** A trial is late after so many times its expected time, and the slack. */
-  record Lateness(double factor, double slackMillis, int mostCopies) {
+  record Lateness(double factor, double slackMillis, int mostCopies, boolean isForIdleCores) {
     double afterMillis(double expectedMillis) {
       return factor * expectedMillis + slackMillis;
     }
@@ -44,6 +50,14 @@ final class Stragglers {
     handed.put(seed, new Handed(nowMillis, turns, agent, !queue.roster.proven(agent)));
     if (agent.slowness > SLOW) {
       lagging.add(seed);
+    }
+  }
+
+  /** It must come before the result is timed. */
+  void ended(WorkerState agent, Report.Result result, long nowMillis) {
+    agent.lastCommit = result.commit();
+    if (result.wallMillis() <= SLOW * queue.pace.expectedMillis(result.verdict().seed())) {
+      agent.onTimeAtMillis = nowMillis;
     }
   }
 
@@ -80,15 +94,27 @@ final class Stragglers {
       long seed = each.getKey();
       double coldMillis = coldMillis(seed, last, agent);
       double takenMillis = ageMillis - last.turns * pace.meanMillis() - coldMillis;
-      if (takenMillis >= handicap * lateness.afterMillis(pace.expectedMillis(seed))
+      boolean isSlowSeed = isSlowSeed(seed, last);
+      boolean costsNothing =
+          lateness.isForIdleCores && agent.lastCommit.equals(queue.plan.commit());
+      double expectedMillis =
+          pace.expectedMillis(seed) * (isSlowSeed && !costsNothing ? SLOW_SEED : 1);
+      if (takenMillis >= handicap * lateness.afterMillis(expectedMillis)
           && mayCopy(agent, seed, lateness.mostCopies, nowMillis)) {
-        if (last.holder != null) {
+        if (last.holder != null && !isSlowSeed) {
           last.holder.overtaken(takenMillis, pace.expectedMillis(seed));
         }
         return queue.placement.trial(agent, seed);
       }
     }
     return null;
+  }
+
+  /** Whether it moves, on a worker that has since ended another trial on time. */
+  private boolean isSlowSeed(long seed, Handed last) {
+    return last.holder != null
+        && last.holder.onTimeAtMillis > last.atMillis
+        && !last.holder.stalled().contains(queue.id(seed));
   }
 
   /** What new runners add to the seed where it is, and would add to its copy. */

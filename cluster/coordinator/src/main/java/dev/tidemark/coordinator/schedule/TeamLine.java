@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * One team's runs, in the order in which they get its workers.
  *
  * <p>Runs go in the order of their submission, and one passes another only if it needs clearly less
- * CPU time. Passing a run that has begun costs each of its slots a new runner, and is charged so.
+ * CPU time. Passing a run that has begun costs each of its slots two new runners, so it must gain
+ * them a whole turn. A run that passes on a guess gets a few slots, and must pass anew once timed.
  * Runs that were overtaken for long are {@link Arrears due}, and keep half of the team's workers,
  * so none starves in a fleet of any size.
  */
@@ -23,6 +24,10 @@ final class TeamLine {
 
   /** The trials of a run that has just begun are slow for a while. By half-way they are not. */
   private static final double CLEARLY_LESS_THAN_BEGUN = 2;
+
+  private static final Comparator<RunQueue> BY_SUBMISSION =
+      Comparator.comparingLong(RunQueue::submittedAtMillis)
+          .thenComparingLong(queue -> queue.plan.number());
 
   final String team;
   final List<RunQueue> shortestFirst = new ArrayList<>();
@@ -65,8 +70,8 @@ final class TeamLine {
 
   private static boolean passes(RunQueue behind, RunQueue ahead) {
     return isClearlyLess(behind, ahead)
-        || (!ahead.hadTurn
-            && behind.submittedAtMillis() < ahead.submittedAtMillis()
+        || (!ahead.hasItsPlace
+            && BY_SUBMISSION.compare(behind, ahead) < 0
             && !isClearlyLess(ahead, behind));
   }
 
@@ -76,7 +81,8 @@ final class TeamLine {
         one.hasCredit || other.isHalfDone()
             ? 1
             : other.hadTurn ? CLEARLY_LESS_THAN_BEGUN : CLEARLY_LESS;
-    double startsMillis = one.hasCredit ? 0 : other.servingSlots * other.startMillis();
+    double startsMillis =
+        one.hasCredit ? 0 : other.servingSlots * Fleet.STARTS_PER_TURN * other.startMillis();
     return margin * one.trialsAtItsPace() * one.cost.millisBeside(other.cost) + startsMillis
         < other.trialsAtItsPace() * other.cost.millis();
   }

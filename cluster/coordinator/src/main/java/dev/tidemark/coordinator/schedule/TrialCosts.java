@@ -52,7 +52,7 @@ final class TrialCosts {
       return other.basis == Basis.WARM_TRIALS ? millis : Math.max(millis, alikeMillis);
     }
 
-    private boolean isTimed() {
+    boolean isTimed() {
       return basis == Basis.COLD_TRIALS || basis == Basis.WARM_TRIALS;
     }
 

@@ -101,6 +101,10 @@ final class WorkerShare {
     quickSlowness = slowness.length == 0 ? 1 : slowness[slowness.length / 4];
   }
 
+  boolean isContested() {
+    return contested;
+  }
+
   /** The median over its workers. */
   double typicalSlowness() {
     return typicalSlowness;

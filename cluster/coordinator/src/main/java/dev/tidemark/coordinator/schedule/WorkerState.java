@@ -36,6 +36,10 @@ final class WorkerState {
       this.clean = clean;
     }
 
+    long runningMillis() {
+      return HEARTBEAT_MILLIS * heartbeatsRunning;
+    }
+
     /** A result's own time leaves out starting a runner and loading the job. */
     long slotMillis(long wallMillis) {
       return Math.max(wallMillis, HEARTBEAT_MILLIS * heartbeatsRunning - HEARTBEAT_MILLIS / 2);
@@ -89,6 +93,12 @@ final class WorkerState {
 
   /** The run that its runners are warm for, or are starting on. */
   @Nullable RunQueue serving;
+
+  /** Of its last result. */
+  String lastCommit = "";
+
+  /** When it last ended a trial in about the time that other workers take. */
+  long onTimeAtMillis = Long.MIN_VALUE;
 
   private int servedSlots;
   private boolean wasIdle;

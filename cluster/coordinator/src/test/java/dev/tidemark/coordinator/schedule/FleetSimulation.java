@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,9 @@ final class FleetSimulation implements AutoCloseable {
     /** The standard deviation of the seeds' times, as a share of their mean. */
     double spread;
 
+    /** How many times longer a seed takes on every worker. */
+    LongUnaryOperator factorOfSeed = seed -> 1;
+
     LongFunction<Verdict> verdict = Stubs::pass;
 
     /** If set, its runners have loaded other commits, and only a clean one gives this. */
@@ -121,6 +125,7 @@ final class FleetSimulation implements AutoCloseable {
       long millis =
           Math.round(millisByCommit.getOrDefault(trial.id().commit(), trialMillis) * ofSeed)
                   * (Shortcuts.takenBy(trial.id().seed()) ? 1 : costlyFactor)
+                  * factorOfSeed.applyAsLong(trial.id().seed())
               + (cold ? startMillis : 0)
               + (trial.clean() ? coldMillis : 0);
       millis = loops.test(trial.id()) ? LOOP_MILLIS : millis;
