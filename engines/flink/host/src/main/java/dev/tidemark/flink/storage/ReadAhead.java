@@ -14,9 +14,6 @@ final class ReadAhead {
   /** A cell's value and a string's bytes. To go deeper costs more than it saves. */
   private static final int DEPTH = 1;
 
-  /** The bytes of one of SQL's keys, which a look-up compares. */
-  private static final int KEY_DEPTH = 3;
-
   private final WaitingRecords waiting = new WaitingRecords();
   private final int[] guesses = new int[SLOTS];
   private final ObjectReadAhead[] refs = new ObjectReadAhead[MOST_REFS];
@@ -26,7 +23,7 @@ final class ReadAhead {
   private long sink;
 
   ReadAhead() {
-    Arrays.setAll(refs, place -> new ObjectReadAhead(place == 0 ? KEY_DEPTH : DEPTH));
+    Arrays.setAll(refs, place -> new ObjectReadAhead(DEPTH));
   }
 
   void keys(Pane pane, int[] keyHashes, int from, int to) {

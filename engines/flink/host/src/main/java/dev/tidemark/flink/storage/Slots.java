@@ -7,6 +7,7 @@ import java.util.List;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
 import org.apache.flink.runtime.state.KeyGroupRangeAssignment;
+import org.apache.flink.runtime.state.VoidNamespace;
 import org.apache.flink.streaming.api.windowing.windows.TimeWindow;
 import org.jspecify.annotations.Nullable;
 
@@ -107,38 +108,29 @@ final class Slots {
 
   void timersWillFire(Pane owner, int[] slots, long[] times, int count) {
     readAhead.timers(owner, slots, times, count);
-    readKeysElsewhere(owner, slots, 0, count);
+    readKeysElsewhere(owner, slots, count);
   }
 
-  /** For timers of one time. */
-  void timersWillFire(Pane owner, int[] slots, int from, int to) {
-    readAhead.slots(owner, slots, from, to);
-    readKeysElsewhere(owner, slots, from, to);
-  }
-
-  /**
-   * Sessions, interval joins and SQL's sliding windows keep state in other namespaces than their
-   * timers. The next timers will most likely go where the last call went.
-   */
+  /** Sessions and interval joins keep state in another namespace than their timers. */
   @SuppressWarnings("ReferenceEquality")
-  private void readKeysElsewhere(Pane owner, int[] slots, int from, int to) {
-    if (routeLength == 0) {
-      return;
-    }
-    int[] keyHashes = new int[to - from];
-    int live = 0;
-    for (int i = from; i < to; i++) {
-      keyHashes[live] =
-          Sessions.areIn(owner)
-              ? Sessions.keyHashAt(owner, slots[i])
-              : Long.hashCode(owner.keyBits(slots[i]));
-      live += owner.flags(slots[i]) == 0 ? 0 : 1;
-    }
-    for (int i = 0; i < routeLength; i++) {
-      if (route[i] != owner) {
-        readAhead.keys(route[i], keyHashes, 0, live);
+  private void readKeysElsewhere(Pane owner, int[] slots, int count) {
+    Pane plain = panes.get(VoidNamespace.INSTANCE);
+    if (plain != null && plain != owner) {
+      int[] keyHashes = new int[count];
+      int live = 0;
+      for (int i = 0; i < count; i++) {
+        keyHashes[live] =
+            Sessions.areIn(owner)
+                ? Sessions.keyHashAt(owner, slots[i])
+                : Long.hashCode(owner.keyBits(slots[i]));
+        live += owner.flags(slots[i]) == 0 ? 0 : 1;
       }
+      readAhead.keys(plain, keyHashes, 0, live);
     }
+  }
+
+  ReadAhead readAhead() {
+    return readAhead;
   }
 
   /** The pane of the slot that was last found. */

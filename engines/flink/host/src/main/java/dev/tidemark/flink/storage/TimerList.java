@@ -69,7 +69,7 @@ final class TimerList {
   }
 
   /** Takes the next slot, which is one of {@link #pane()}. */
-  int poll(Slots reader) {
+  int poll(ReadAhead reader) {
     if (first != KeyIndex.ABSENT) {
       int slot = first;
       first = KeyIndex.ABSENT;
@@ -85,7 +85,7 @@ final class TimerList {
           && slots[readAheadTo] != NEXT_PANE) {
         readAheadTo++;
       }
-      reader.timersWillFire(pane(), slots, head, readAheadTo);
+      reader.slots(pane(), slots, head, readAheadTo);
     }
     return slots[head++];
   }

@@ -103,7 +103,7 @@ final class TimerQueue {
       } else if (lists.earliest().isEmpty()) {
         dropEarliest(lists.earliest());
       } else {
-        int slot = lists.earliest().poll(slots);
+        int slot = lists.earliest().poll(slots.readAhead());
         fire(lists.earliest().pane(), slot, time, firing);
       }
     }
