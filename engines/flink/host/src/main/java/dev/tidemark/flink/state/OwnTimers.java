@@ -21,14 +21,6 @@ import org.jspecify.annotations.Nullable;
  * the {@link TimerLine}s that set them, and within a line by their lengths.
  */
 final class OwnTimers {
-  /**
-   * Walking the stack is dear. After so many timers of about one length, it is seldom done while no
-   * line is untested.
-   */
-  private static final int ALWAYS_TRACED = 256;
-
-  private static final int THEN_ONE_IN = 251;
-
   /** Flink's timer service, and enough to tell the callers of a shared method apart. */
   private static final int MOST_FRAMES = 4;
 
@@ -46,8 +38,7 @@ final class OwnTimers {
 
   private final Set<TimerLine> untested = new HashSet<>();
 
-  /** By the highest bit of their length. */
-  private final long[] counts = new long[Long.SIZE];
+  private final StackWalks walks = new StackWalks();
 
   /** Lengths count from here, so that an event which is stamped far ahead makes none long. */
   private long latestTime = Long.MIN_VALUE;
@@ -65,8 +56,7 @@ final class OwnTimers {
   void oneIsSet(@Nullable Object key, long time, @Nullable Set<TimerLine> firing, boolean inTime) {
     long lengthMillis = TimerLengths.length(time, latestTime);
     shortestSetMillis = Math.min(shortestSetMillis, lengthMillis);
-    long count = ++counts[Long.numberOfLeadingZeros(lengthMillis)];
-    boolean traced = count <= ALWAYS_TRACED || !untested.isEmpty() || count % THEN_ONE_IN == 0;
+    boolean traced = walks.isWorthOne(lengthMillis, !untested.isEmpty());
     // The last of all is meant for the end, and fires no sooner in production.
     String place = traced && time != Long.MAX_VALUE ? place() : "";
     if (place.isEmpty()) {
@@ -90,21 +80,27 @@ final class OwnTimers {
   private void review(TimerLine line) {
     if (line.vouchesForAllSet()) {
       untested.remove(line);
-    } else {
-      untested.add(line);
+    } else if (untested.add(line)) {
+      walks.makeRoom();
     }
   }
 
   void oneIsDeleted(@Nullable Object key, long time) {
-    if (!pending.isEmpty()) {
-      pending.remove(timer(key, time));
+    takePending(key, time);
+  }
+
+  private @Nullable Map<TimerLine, Long> takePending(@Nullable Object key, long time) {
+    Map<TimerLine, Long> own = pending.isEmpty() ? null : pending.remove(timer(key, time));
+    if (own != null) {
+      own.values().forEach(walks::oneIsGone);
     }
+    return own;
   }
 
   /** Returns those of its lines that had yet to see so long a one fire. */
   Set<TimerLine> oneFires(@Nullable Object key, long time, boolean inTime) {
     timeReaches(time);
-    Map<TimerLine, Long> own = pending.isEmpty() ? null : pending.remove(timer(key, time));
+    Map<TimerLine, Long> own = takePending(key, time);
     if (own == null) {
       return Set.of();
     }

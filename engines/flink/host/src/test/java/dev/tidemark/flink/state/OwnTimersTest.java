@@ -7,6 +7,7 @@ import dev.tidemark.spec.Assume;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Timers that one place sets at midnight UTC, in a trial of twenty minutes from then. */
@@ -54,6 +55,37 @@ class OwnTimersTest {
           timers.oneFires("key", time, time < DAY);
         });
     assertThat(timers.leftUntested(NO_TRUST)).hasSize(1);
+  }
+
+  @Test
+  void theOneThatFiresIsFollowed_afterManyHaveBeenDeleted() {
+    OwnTimers timers = new OwnTimers();
+    timers.timeReaches(0);
+    int last = 3 * StackWalks.MOST_FOLLOWED;
+    IntStream.rangeClosed(0, last + 1)
+        .boxed()
+        .toList()
+        .forEach(
+            key -> {
+              timers.oneIsSet(key, DAY, null, true);
+              if (key > 0 && key < last) {
+                timers.oneIsDeleted(key, DAY);
+              }
+            });
+    timers.oneFires(0, DAY, false);
+    assertThat(timers.leftUntested(NO_TRUST)).hasSize(1);
+
+    timers.oneFires(last, DAY, true);
+    assertThat(timers.leftUntested(NO_TRUST)).isEmpty();
+  }
+
+  @Test
+  void aLineThatStaysUntestedCostsFewWalks() {
+    StackWalks walks = new StackWalks();
+
+    assertThat(IntStream.range(0, 1_000_000).filter(timer -> walks.isWorthOne(DAY, true)).count())
+        .isBetween((long) StackWalks.MOST_FOLLOWED, 10_000L);
+    assertThat(walks.isWorthOne(MINUTE, true)).isTrue();
   }
 
   @Test
