@@ -26,7 +26,7 @@ A gap before the window or the join is different. The model itself is then built
 model stand.
 
 The price is that every trial of a job with a buffering sink is executed twice. The first execution could stop at the first gap, but
-a replay records the first, and a gap that shows later can change what the second must know.
+a replay records the first, and a gap that shows later can change what the second must know. A large trial [now learns of the gap from a small execution](sizes-of-added-executions.md).
 
 ## Findings that were untrue
 

@@ -10,6 +10,6 @@ Status: fixed in 0.10.0.
 
 **Test.** `LongerSpansTest`, the three tests of guesses.
 
-**Cost.** In a spec of over 200,000 events, a mistake that shows only over months is looked for among fewer events. A job whose timers never end, but only after a gap of weeks, now passes where it was stopped: no count tells it from a right job that fills each gap with rows.
+**Cost.** In a spec of over 200,000 events, a mistake that shows only over months is looked for among fewer events. A job whose timers never end, but only after a gap of weeks, now passes where it was stopped: no count tells it from a right job that fills each gap with rows. [Its timers' times do](loop-in-a-guessed-span-passes.md).
 
 **Left.** A guess that fills the heap, or in which a single call takes `--stall-seconds`, still ends the trial.
