@@ -181,13 +181,17 @@ class SizesTest {
 
   /** When it restores depends on its size. */
   private static Observations losingAtARestore(Plan plan, Verdict whole) {
-    Verdict endingEarly = plan.has(Plan.Twist.NO_FAULTS) ? PASS : LOST;
+    long checkpointMillis = size(plan) / 100;
+    boolean shows =
+        Long.valueOf(checkpointMillis).equals(plan.endsAtMillis())
+            && !plan.has(Plan.Twist.NO_FAULTS);
+    Verdict endingEarly = shows ? LOST : PASS;
     return ScriptedJob.seen(
         plan.endsAtMillis() == null ? whole : endingEarly,
         TimersLeft.NONE,
         Hindrance.NONE,
         List.of(
-            new Happening(size(plan) / 100, "job", Happening.Kind.TRIGGER, 3, ""),
+            new Happening(checkpointMillis, "job", Happening.Kind.TRIGGER, 3, ""),
             new Happening(90_000, "job", Happening.Kind.RESTORE, 3, "")));
   }
 

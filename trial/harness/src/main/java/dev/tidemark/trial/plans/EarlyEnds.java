@@ -27,10 +27,12 @@ public record EarlyEnds(Spec spec, long seed, History history, Function<Plan, En
 
   /** An early end can only add a failure. A write that a crash left open may be such a loss. */
   public End review(End whole) {
-    if (!mayHideALoss(whole)) {
+    Verdict own = whole.verdict();
+    boolean leftOpen = own.findings().isEmpty() && own.ending() == Ending.Kind.UNRESOLVED;
+    if (own.outcome() != Outcome.PASS && !leftOpen) {
       return whole;
     }
-    for (Plan shorter : endsOf(whole.source(), whole.verdict().outcome() == Outcome.PASS)) {
+    for (Plan shorter : endsOf(whole.source(), !leftOpen)) {
       End end = judge.apply(shorter);
       if (end.verdict().outcome() == Outcome.FAIL && passesWithoutFaults(shorter)) {
         return end.with(
@@ -50,12 +52,6 @@ public record EarlyEnds(Spec spec, long seed, History history, Function<Plan, En
     return calm.verdict().outcome() != Outcome.FAIL;
   }
 
-  private static boolean mayHideALoss(End end) {
-    Verdict verdict = end.verdict();
-    return verdict.outcome() == Outcome.PASS
-        || (verdict.findings().isEmpty() && verdict.ending() == Ending.Kind.UNRESOLVED);
-  }
-
   /**
    * @param passed if not, a write was left open, and only this execution can show whether it is
    *     lost
@@ -68,28 +64,27 @@ public record EarlyEnds(Spec spec, long seed, History history, Function<Plan, En
     if (contract.upserts()
         && contract.basis() != Contract.Basis.WINDOW
         && Math.floorMod(seed, PlannedSeeds.GROUP) == RESTORE_TURN) {
-      atARestore(whole)
-          .map(end -> passed ? trimmedAtARestore(whole).orElse(end) : end)
+      firstRestoredCheckpointIn(history.of(whole).timeline())
+          .map(atMillis -> passed ? trimmedEnd(whole, atMillis) : ending(whole, atMillis))
           .ifPresent(ends::add);
     }
     return ends;
   }
 
   /**
-   * Any restore will do, so a large trial asks this of one with fewer events. That must first run
-   * to its end, to show when it restores.
+   * Any restore will do, so a large trial asks this of fewer events. They meet the same faults, and
+   * mostly restore the same checkpoint. If not, their execution shows which.
    */
-  private Optional<Plan> trimmedAtARestore(Plan whole) {
-    return Optional.of(whole.trimmedFor(spec))
-        .filter(trimmed -> !trimmed.equals(whole))
-        .map(trimmed -> judge.apply(trimmed.with(Plan.Twist.ASIDE)))
-        .filter(EarlyEnds::mayHideALoss)
-        .flatMap(end -> atARestore(end.source()));
-  }
-
-  private Optional<Plan> atARestore(Plan plan) {
-    return firstRestoredCheckpointIn(history.of(plan).timeline())
-        .map(atMillis -> ending(plan, atMillis));
+  private Plan trimmedEnd(Plan whole, long atMillis) {
+    Plan trimmed = whole.trimmedFor(spec);
+    if (trimmed.equals(whole)) {
+      return ending(whole, atMillis);
+    }
+    End tried = judge.apply(ending(trimmed, atMillis));
+    return firstRestoredCheckpointIn(history.of(tried.source()).timeline())
+        .filter(own -> tried.verdict().ending().ranToEnd())
+        .map(own -> ending(trimmed, tried.verdict().outcome() == Outcome.FAIL ? atMillis : own))
+        .orElse(ending(whole, atMillis));
   }
 
   private static Plan ending(Plan plan, long atMillis) {
