@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 record JobJars(Path root, Path out) {
   private static final String JOBS = "${jobs}";
   private static final String SINKS = "${sinks}";
-  private static final String SOURCES =
-      "checks/end-to-end/src/test/java/dev/tidemark/dist/flink/jobs";
+  private static final String SOURCE_ROOT = "checks/end-to-end/src/test/java";
+  private static final String SOURCES = SOURCE_ROOT + "/dev/tidemark/dist/flink/jobs";
 
   String fillIn(String text) {
     return text.replace(JOBS, jar().toString())
@@ -56,6 +56,8 @@ record JobJars(Path root, Path out) {
     String classes = out.resolve("job-classes").toString();
     List<String> javac = new ArrayList<>(List.of("-proc:none", "-nowarn", "-g", "-parameters"));
     javac.addAll(List.of("--release", "17", "-encoding", "UTF-8", "-cp", classPath, "-d", classes));
+    // For the classes that a job has outside that package.
+    javac.addAll(List.of("-sourcepath", root.resolve(SOURCE_ROOT).toString()));
     javac.addAll(files(root.resolve(SOURCES), ".java"));
     run("javac", javac);
     run("jar", List.of("cf", jar().toString(), "-C", classes, "."));
