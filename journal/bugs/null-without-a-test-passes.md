@@ -8,6 +8,6 @@ Status: fixed in 0.10.0.
 
 **Cause.** Nulls are drawn only where a mutant needs them, and there is no such mutant for a query that gives null a meaning without testing for it.
 
-**Fix.** A further scene has nulls in every nullable column that no other scene has them in, unless the query would then fail or give a row no key. It is left out if some output has no query, since nothing then says what that sink would get.
+**Fix.** A further scene has nulls in every nullable column that no other scene has them in, unless the query would then fail or give a row no key. It is left out if some output has no query, since nothing then says what that sink would get. A changelog's columns are left out too: at first they were not, and a right script in `ChangelogScriptIT` failed, since a row that was later replaced gave its sink a null key.
 
 **Test.** `MutantsAsJobsIT.soDoesOneWhoseQueryNeverTestsForThem`, and `QueryMutantsTest.aColumnHasNullsThoughNoMutantNeedsThem`. The latter replaces a test that asked for the old rule.

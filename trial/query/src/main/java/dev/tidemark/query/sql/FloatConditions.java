@@ -31,10 +31,10 @@ final class FloatConditions {
   /** One step of a plan, whose inputs stay as they are. */
   static RelNode simplifiedIn(RelNode step) {
     RexBuilder rex = step.getCluster().getRexBuilder();
-    if (step instanceof Filter filter && ordersFloats(filter.getCondition())) {
+    if (step instanceof Filter filter && changes(filter.getCondition(), rex)) {
       return filter.copy(
           filter.getTraitSet(), filter.getInput(), simplified(filter.getCondition(), rex));
-    } else if (step instanceof Join join && ordersFloats(join.getCondition())) {
+    } else if (step instanceof Join join && changes(join.getCondition(), rex)) {
       return join.copy(
           join.getTraitSet(),
           simplified(join.getCondition(), rex),
@@ -44,6 +44,10 @@ final class FloatConditions {
           join.isSemiJoinDone());
     }
     return step;
+  }
+
+  private static boolean changes(RexNode condition, RexBuilder rex) {
+    return ordersFloats(condition) || !stoppingAtNaN(condition, rex).equals(condition);
   }
 
   private static RexNode simplified(RexNode condition, RexBuilder rex) {
@@ -89,7 +93,12 @@ final class FloatConditions {
       if (!(test instanceof RexCall call) || !call.isA(SqlKind.BINARY_COMPARISON)) {
         return Stream.empty();
       }
-      List<RexNode> sides = call.getOperands();
+      // Beside a decimal, Comparisons has made it a test of their order.
+      List<RexNode> sides =
+          call.getOperands().get(0) instanceof RexCall order
+                  && order.getOperator().getName().startsWith("Operators_order_")
+              ? order.getOperands()
+              : call.getOperands();
       return Stream.concat(
           of(sides.get(0), call.getKind(), sides.get(1)),
           of(sides.get(1), call.getKind().reverse(), sides.get(0)));
@@ -97,10 +106,17 @@ final class FloatConditions {
 
     private static Stream<Bound> of(RexNode value, SqlKind kind, RexNode other) {
       return SqlTypeUtil.isApproximateNumeric(value.getType())
-              && RexUtil.removeCast(other) instanceof RexLiteral literal
+              && withoutCasts(other) instanceof RexLiteral literal
               && literal.getValue() instanceof Number number
           ? Stream.of(new Bound(value, kind, number.doubleValue()))
           : Stream.empty();
+    }
+
+    private static RexNode withoutCasts(RexNode value) {
+      return RexUtil.removeCast(value) instanceof RexCall call
+              && call.getOperator().getName().startsWith("Casts_floating_")
+          ? call.getOperands().get(0)
+          : RexUtil.removeCast(value);
     }
 
     /** Whether the two can become a test of another kind: for all values, or all but some. */

@@ -4,6 +4,7 @@ import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Scene;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.sql.Latitude;
 import dev.tidemark.workload.Scenarios;
 import dev.tidemark.workload.aim.Constants;
 import dev.tidemark.workload.aim.Variation;
@@ -130,7 +131,7 @@ public final class SceneSearch {
     // Nothing says whether an output with no query would get a row that its sink refuses.
     boolean allQueried = spec.contract().queried().size() == spec.contract().outputs().size();
     if (blind && allQueried && spec.workload().mayHave(Edge.MET_CONDITIONS)) {
-      neverNull.removeAll(addNullsIn(neverNull));
+      neverNull.removeAll(addNullsIn(neverNull.stream().filter(this::isOfNoChangelog).toList()));
     }
     if (!neverNull.isEmpty()) {
       notMeasured.add(
@@ -196,6 +197,13 @@ public final class SceneSearch {
       found.add(new Found(plain.withNullsIn(nulled), new BitSet()));
     }
     return nulled;
+  }
+
+  /** A query sees only a table's last rows, and an earlier one could give a sink a null key. */
+  private boolean isOfNoChangelog(String field) {
+    return spec.contract().inputs().entrySet().stream()
+        .filter(input -> input.getValue().changelog() != null)
+        .noneMatch(input -> field.startsWith(Latitude.nameOf(input.getKey(), "")));
   }
 
   private boolean isAdmitted(Scene scene) {
