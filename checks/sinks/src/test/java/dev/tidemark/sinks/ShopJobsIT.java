@@ -1,6 +1,7 @@
 package dev.tidemark.sinks;
 
 import dev.tidemark.verdict.Verdict;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,6 +32,14 @@ class ShopJobsIT {
     }
     try (Job right = Job.open(spec, "workload.events=3000", "workload.keys=100")) {
       Job.assertPass(right.run(failed.seed()));
+    }
+  }
+
+  /** The job sets its timer for silence in the ping's timer, and the model for the ping itself. */
+  @Test
+  void theTimerOfAnEventThatIsStampedFarAheadMaySetAnother() {
+    try (Job job = Job.open("../team-jobs/shop/couriers", "workload.edges.far-ahead=always")) {
+      job.verdicts(2).forEach(Job::assertPass);
     }
   }
 }

@@ -52,6 +52,15 @@ class GentleEndIT {
   }
 
   @Test
+  void alsoThatOfAnEventWhichIsStampedFarAhead() throws Exception {
+    String far = "workload.edges.far-ahead=always";
+    String model = "contract.model.class=" + TimeJob.Reports.class.getName();
+    TimeRun.of(folder, Basis.MODEL, 2, "reports=yes", SMALL, far, model).assertPasses();
+    TimeRun.ofModelStage(folder, TimeJob.StageReports.class, 2, "reports=yes", SMALL, far)
+        .assertPasses();
+  }
+
+  @Test
   void aJobThatDropsItsPeriodicTimerLosesTheModelsRows() throws Exception {
     String model = "contract.model.class=" + TimeJob.Reports.class.getName();
     TimeRun.of(folder, Basis.MODEL, 1, "reports=once", SMALL, CALM, model)

@@ -41,6 +41,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -63,6 +65,8 @@ public final class SeededWorkload implements Workload {
   private final long durationMillis;
   private final long endBeginsAtMillis;
   private final long horizon;
+  private final OptionalLong farAheadTime;
+  private final long farAheadReachMillis;
   private final List<Long> boundaryHoldsMillis;
   private final boolean changesVersions;
   private final EventSource[] sources;
@@ -162,6 +166,22 @@ public final class SeededWorkload implements Workload {
     endBeginsAtMillis = Math.min(durationMillis, ends.getMin());
     Grid window = timeline.grid();
     horizon = timeline.horizon() + window.sizeMillis() + window.latenessMillis();
+    farAheadTime = farAheadTime();
+    farAheadReachMillis = horizon - (timeline.originMillis() + timeline.spanMillis());
+  }
+
+  private OptionalLong farAheadTime() {
+    for (int input = 0; input < sources.length; input++) {
+      for (int partition = 0; partition < sources[input].lanes.length; partition++) {
+        OptionalInt offset = sources[input].lanes[partition].farAheadOffset();
+        if (offset.isPresent()) {
+          Event event = newEvent();
+          load(EventIds.of(input, partition, offset.getAsInt()), event);
+          return OptionalLong.of(event.time);
+        }
+      }
+    }
+    return OptionalLong.empty();
   }
 
   private Aimer.Outcome aim(Model model, long seed, UserCode user, Dice dice) {
@@ -223,6 +243,13 @@ public final class SeededWorkload implements Workload {
   @Override
   public long horizon() {
     return horizon;
+  }
+
+  @Override
+  public boolean followsFarAheadEvent(long time) {
+    return farAheadTime.isPresent()
+        && time >= farAheadTime.getAsLong()
+        && time <= farAheadTime.getAsLong() + farAheadReachMillis;
   }
 
   @Override

@@ -157,7 +157,7 @@ public final class Timeline {
     return originMillis;
   }
 
-  long spanMillis() {
+  public long spanMillis() {
     return spanMillis;
   }
 
