@@ -9,6 +9,9 @@ The job takes a ping in a timer, and there sets the timer for silence, so that w
 
 **Fix.** Timers may also go on for a span after that event (`Workload.followsFarAheadEvent`). The job's operators, a model and a stage's model all ask the workload, so periodic timers still end alike.
 
+The new test of periodic timers then failed, for a second cause. That event can lift the watermark past the horizon before the final one comes. The job's timers ticked on through the days, and the model's stopped, so 2,169 rows were `wrong-total`.
+In a trial with such an event, the job's timers now stop at the horizon under any watermark.
+
 | What lost | Why |
 |---|---|
 | Move the horizon past that event | Each key's periodic timer would tick through the days between |

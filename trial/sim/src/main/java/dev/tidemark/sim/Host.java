@@ -123,7 +123,10 @@ record Host(
   public InputReach reach() {
     Workload workload = world.scenario.workload();
     return new InputReach(
-        workload.endBeginsAtMillis(), workload.horizon(), workload::followsFarAheadEvent);
+        workload.endBeginsAtMillis(),
+        workload.horizon(),
+        workload.hasFarAheadEvent(),
+        workload::followsFarAheadEvent);
   }
 
   @Override

@@ -40,6 +40,11 @@ public interface Workload {
   /** An event time that is a span, a window and its lateness after the last ordinary event. */
   long horizon();
 
+  /** Whether one event is stamped far ahead, so that a watermark may pass the horizon early. */
+  default boolean hasFarAheadEvent() {
+    return false;
+  }
+
   /**
    * Whether a time is as soon after the event that is stamped far ahead as the {@link #horizon} is
    * after the others. That event's timers may go on for so long, though they are past the horizon.

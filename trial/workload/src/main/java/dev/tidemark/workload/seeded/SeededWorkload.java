@@ -246,6 +246,11 @@ public final class SeededWorkload implements Workload {
   }
 
   @Override
+  public boolean hasFarAheadEvent() {
+    return farAheadTime.isPresent();
+  }
+
+  @Override
   public boolean followsFarAheadEvent(long time) {
     return farAheadTime.isPresent()
         && time >= farAheadTime.getAsLong()

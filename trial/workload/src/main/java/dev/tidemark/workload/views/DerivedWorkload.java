@@ -34,6 +34,11 @@ public abstract class DerivedWorkload implements Workload {
   }
 
   @Override
+  public boolean hasFarAheadEvent() {
+    return whole.hasFarAheadEvent();
+  }
+
+  @Override
   public boolean followsFarAheadEvent(long time) {
     return whole.followsFarAheadEvent(time);
   }

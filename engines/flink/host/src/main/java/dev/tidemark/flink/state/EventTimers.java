@@ -203,8 +203,9 @@ public final class EventTimers {
       }
       firingTime = time;
       firing = setsOwn ? ownTimers.oneFires(operator.getCurrentKey(), time, !ending) : Set.of();
+      // A model's timers stop at the horizon too, whichever watermark has passed them.
       inLastTimer =
-          timeEnded
+          (timeEnded || reach.hasFarAheadEvent())
               && endless
               && reach.isOutOfReach(time)
               && (!course.flinks || namespace instanceof GlobalWindow);
