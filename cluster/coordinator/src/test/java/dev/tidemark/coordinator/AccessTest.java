@@ -17,6 +17,7 @@ import dev.tidemark.protocol.http.Failover;
 import dev.tidemark.protocol.http.Transport;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Commit;
+import dev.tidemark.protocol.message.Deployment;
 import dev.tidemark.protocol.message.Issuer;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.RunOptions;
@@ -544,6 +545,52 @@ class AccessTest {
       admin.call(first);
 
       assertThat(access(cluster).teams()).contains(new Team("fraud", 1, List.of("exposure")));
+    }
+  }
+
+  @Test
+  void anIdThatAnotherTeamsRequestHasUsedIsRefused() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1).startAll()) {
+      cluster.client().requireUpgraded();
+
+      assertThat(List.of("risk", "fraud", "risk"))
+          .map(name -> Map.of("name", name, "pipelines", List.of(), "id", "same"))
+          .map(body -> Call.post("/v1/teams", body))
+          .map(call -> status(cluster.file(ClusterSetup.ADMIN), cluster.members.get(0), call))
+          .containsExactly(200, 409, 200);
+      assertThat(access(cluster).teams()).extracting(Team::name).doesNotContain("fraud");
+    }
+  }
+
+  @Test
+  void onlyItsTeamOrAnAdministratorReadsTheValuesThatARunSet() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1).startAll()) {
+      ClusterClient risk = team(cluster, "risk");
+      team(cluster, "fraud");
+      RunOptions options = RunOptions.of(3, 0L, 0).withSets(List.of("option=the-secret"));
+      String run =
+          risk.submit("exposure", "c1", TestCluster.HARNESS, "{}", List.of(), options).run();
+      Call deploy = Call.post("/v1/deployments", new Deployment.Request("exposure", "c1", null));
+      assertThat(status(fileOf(cluster, "risk-ci"), cluster.members.get(0), deploy)).isEqualTo(200);
+      access(cluster).grant(token("auditor", "fraud", "read", "administer"));
+
+      for (String path : List.of("/v1/runs/" + run, "/v1/runs", "/v1/pipelines", "/runs/" + run)) {
+        assertThat(text(cluster, "risk-ci", path)).as(path).contains("the-secret");
+        assertThat(text(cluster, "auditor", path)).as(path).contains("the-secret");
+        assertThat(text(cluster, "fraud-ci", path))
+            .as(path)
+            .contains("option")
+            .doesNotContain("the-secret");
+      }
+      for (String page : List.of("/", "/pipelines")) {
+        assertThat(text(cluster, "fraud-ci", page)).contains(run).doesNotContain("the-secret");
+      }
+    }
+  }
+
+  private static String text(TestCluster cluster, String token, String path) throws IOException {
+    try (Transport transport = transport(fileOf(cluster, token))) {
+      return new String(transport.send(cluster.members.get(0).url(), Call.get(path)).body(), UTF_8);
     }
   }
 }

@@ -33,7 +33,9 @@ import dev.tidemark.protocol.message.LeaseRequest;
 import dev.tidemark.protocol.message.Limits;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.NodeStatus;
+import dev.tidemark.protocol.message.Pipelines;
 import dev.tidemark.protocol.message.Report;
+import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.SourceRequest;
 import dev.tidemark.protocol.message.Submission;
@@ -50,6 +52,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Every route, in the order of {@code docs/http-api.md}. */
@@ -112,7 +115,7 @@ public record Api(
         Route.of("GET /v1/runs/*/problems", call -> inquests.problems(first(call)), Right.READ),
         Route.of("GET /v1/runs/*/cases/*", this::smallestCase, Right.READ),
         Route.of("GET /v1/runs", this::listRuns, Right.READ),
-        Route.of("GET /v1/pipelines", call -> runs.pipelines(), Right.READ),
+        Route.of("GET /v1/pipelines", this::pipelines, Right.READ),
         Route.of(
             "GET /v1/commits",
             call -> proposer.read(queries::recentCommits),
@@ -241,7 +244,20 @@ public record Api(
 
   private Object status(Exchange call) {
     long after = Exchange.whole("'after'", call.query().getOrDefault("after", "-1"));
-    return runs.status(first(call), after, call.number("waitMillis", 0, 0, Limits.WAIT_MILLIS));
+    return status(call, after, call.number("waitMillis", 0, 0, Limits.WAIT_MILLIS));
+  }
+
+  CompletableFuture<RunStatus> status(Exchange call, long afterRevision, int waitMillis) {
+    return runs.status(first(call), afterRevision, waitMillis)
+        .thenApply(new SetValues(call.caller())::hiddenIn);
+  }
+
+  CompletableFuture<RunPage> page(Exchange call, Function<Queries, RunPage> query) {
+    return runs.page(query).thenApply(new SetValues(call.caller())::hiddenIn);
+  }
+
+  CompletableFuture<Pipelines> pipelines(Exchange call) {
+    return runs.pipelines().thenApply(new SetValues(call.caller())::hiddenIn);
   }
 
   private Object verdicts(Exchange call) {
@@ -284,8 +300,8 @@ public record Api(
 
   private Object listRuns(Exchange call) {
     int limit = call.number("limit", 50, 1, RUNS_PER_PAGE);
-    return runs.page(
-        state -> state.runs(call.query().get("pipeline"), call.query().get("before"), limit));
+    return page(
+        call, state -> state.runs(call.query().get("pipeline"), call.query().get("before"), limit));
   }
 
   private static boolean readsForAllTeams(Exchange call) {

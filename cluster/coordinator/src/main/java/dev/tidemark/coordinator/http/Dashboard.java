@@ -41,9 +41,9 @@ record Dashboard(Api api) {
   List<Route> routes() {
     return List.of(
         Route.of("GET /", call -> html(runs(call)), Right.READ),
-        Route.of("GET /pipelines", call -> html(pipelines()), Right.READ),
+        Route.of("GET /pipelines", call -> html(pipelines(call)), Right.READ),
         Route.of("GET /usage", call -> html(usage(call)), Right.READ).blocking(),
-        Route.of("GET /runs/*", call -> html(run(call.parts().get(0))), Right.READ),
+        Route.of("GET /runs/*", call -> html(run(call)), Right.READ),
         Route.of("GET /cluster", call -> html(cluster()), Right.READ).blocking());
   }
 
@@ -51,8 +51,7 @@ record Dashboard(Api api) {
     String pipeline = call.query().get("pipeline");
     String before = call.query().get("before");
     String words = call.query().getOrDefault("search", "").strip();
-    return api.runs()
-        .page(state -> state.search(pipeline, words, before, RUNS_PER_PAGE))
+    return api.page(call, state -> state.search(pipeline, words, before, RUNS_PER_PAGE))
         .thenApply(page -> pages().runs(page, pipeline, words));
   }
 
@@ -65,17 +64,15 @@ record Dashboard(Api api) {
     return CompletableFuture.completedFuture(pages().usage(api.queries().usageSince(sinceMillis)));
   }
 
-  private CompletableFuture<String> pipelines() {
-    return api.runs().pipelines().thenApply(all -> pages().pipelines(all));
+  private CompletableFuture<String> pipelines(Exchange call) {
+    return api.pipelines(call).thenApply(all -> pages().pipelines(all));
   }
 
-  private CompletableFuture<String> run(String id) {
-    return api.runs()
-        .status(id, -1, 0)
+  private CompletableFuture<String> run(Exchange call) {
+    return api.status(call, -1, 0)
         .thenCompose(
             run ->
-                api.runs()
-                    .page(state -> history(state, run))
+                api.page(call, state -> history(state, run))
                     .thenApply(
                         history -> pages().run(run, api.inquests().problems(run), history.runs())));
   }

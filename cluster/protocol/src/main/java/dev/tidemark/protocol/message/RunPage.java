@@ -44,8 +44,16 @@ public record RunPage(List<Summary> runs, @Nullable String next) {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Provenance provenance,
       @Nullable Standing queue) {
     public Summary at(Standing standing) {
+      return with("queue", standing);
+    }
+
+    public Summary withSets(List<String> flags) {
+      return with("sets", flags);
+    }
+
+    private Summary with(String field, Object value) {
       ObjectNode fields = Json.MAPPER.valueToTree(this);
-      fields.set("queue", Json.MAPPER.valueToTree(standing));
+      fields.set(field, Json.MAPPER.valueToTree(value));
       return Json.MAPPER.convertValue(fields, Summary.class);
     }
   }
