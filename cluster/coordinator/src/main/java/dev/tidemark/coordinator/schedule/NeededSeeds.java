@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class NeededSeeds {
   private static final int RETURNED_LOOKED_AT = 4_096;
 
+  /** Once is ordinary on spot machines. */
+  private static final int CUTS_TO_GO_LAST = 2;
+
   final FreshSeeds fresh;
 
   private final RunQueue queue;
@@ -33,6 +36,9 @@ final class NeededSeeds {
 
   /** Seeds whose verdicts it did not have to run, and whose rechecks have yet to go out. */
   private final Set<Long> reused = new HashSet<>();
+
+  /** How often a worker has left in the midst of each seed's trial. */
+  private final Map<Long, Integer> cuts = new HashMap<>();
 
   NeededSeeds(RunQueue queue, Claims claims, Fleet fleet) {
     this.queue = queue;
@@ -88,6 +94,7 @@ final class NeededSeeds {
   void forgetIfUnneeded(long seed) {
     if (!needs(seed)) {
       returned.remove(seed);
+      cuts.remove(seed);
       queue.stragglers.forget(seed);
       queue.quorum.close(seed);
     }
@@ -153,6 +160,15 @@ final class NeededSeeds {
     }
   }
 
+  void cutShort(long seed) {
+    cuts.merge(seed, 1, Integer::sum);
+  }
+
+  /** It may outlast every worker, and would then take each new one from the other seeds. */
+  boolean goesLast(long seed) {
+    return !cuts.isEmpty() && cuts.getOrDefault(seed, 0) >= CUTS_TO_GO_LAST;
+  }
+
   /** A returned seed or a recheck if there is one for this worker, or else a fresh seed. */
   Lease.@Nullable Trial next(WorkerState agent, long nowMillis) {
     for (long seed : queue.doubts) {
@@ -170,7 +186,7 @@ final class NeededSeeds {
         // It comes back here if its holders let it go.
         seeds.remove();
         queue.stragglers.wentOutForAnotherRun(seed, nowMillis);
-      } else if (queue.placement.mayTake(agent, seed, nowMillis)) {
+      } else if (!goesLast(seed) && queue.placement.mayTake(agent, seed, nowMillis)) {
         return queue.placement.trial(agent, seed);
       }
     }
@@ -185,7 +201,13 @@ final class NeededSeeds {
         queue.stragglers.wentOutForAnotherRun(seed, nowMillis);
       }
     }
-    return null;
+    return cuts.isEmpty()
+        ? null
+        : uncovered()
+            .filter(seed -> goesLast(seed) && queue.placement.mayTake(agent, seed, nowMillis))
+            .findFirst()
+            .map(seed -> queue.placement.trial(agent, seed))
+            .orElse(null);
   }
 
   private long takeFresh() {

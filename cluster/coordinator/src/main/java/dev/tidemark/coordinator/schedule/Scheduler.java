@@ -189,7 +189,11 @@ public final class Scheduler {
                   queue.needed.needs(cut.id().seed())
                       && queue.heldTrials() > 0
                       && (queue.hadTurn || !queue.loops.isProbe(cut.id().seed())))
-          .forEach(queue -> queue.impasse.cutShort(agent, clock.monotonicMillis()));
+          .forEach(
+              queue -> {
+                queue.needed.cutShort(cut.id().seed());
+                queue.impasse.cutShort(agent, clock.monotonicMillis());
+              });
     }
   }
 

@@ -149,6 +149,7 @@ final class Stragglers {
     int most = queue.loops.hasStalled(seed) ? Math.min(2, mostCopies) : mostCopies;
     return claims.copies(queue.id(seed)) < most
         && !claims.landing(queue.id(seed))
+        && !(queue.needed.goesLast(seed) && queue.needed.fresh.left() > 0)
         && queue.placement.mayTake(agent, seed, nowMillis);
   }
 }

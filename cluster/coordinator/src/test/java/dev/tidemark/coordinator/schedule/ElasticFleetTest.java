@@ -161,6 +161,37 @@ class ElasticFleetTest {
     assertThat(fleet.state.status(run.run()).reason()).contains("Workers leave before");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1,1,true",
+    "2,1,false",
+    "2,4,true",
+    "6,1,true",
+    "6,1,false",
+    "6,4,false",
+    "40,2,true",
+    "40,2,false"
+  })
+  void soDoesOneOfWhichOnlySomeTrialsDo(int workers, int slots, boolean withGoodbyes) {
+    Consumer<Model> twoSeedsAreLong = worker -> worker.isEndless = seed -> seed % 50 == 7;
+    fleet.add(workers, slots, 500).forEach(twoSeedsAreLong);
+    RunStatus run = fleet.submit("long", 100);
+    for (int oldest = 0; runs(run); oldest++) {
+      assertThat(fleet.nowMillis).as("simulated time").isLessThan(1_800_000);
+      fleet.runFor(180_000 / workers);
+      if (withGoodbyes) {
+        sayGoodbye(fleet.workers.get(oldest));
+      }
+      fleet.workers.get(oldest).alive = false;
+      fleet.add(1, slots, 500).forEach(twoSeedsAreLong);
+    }
+
+    RunStatus ended = fleet.state.status(run.run());
+    assertThat(ended.reason()).contains("Workers leave before");
+    assertThat(ended.passed()).isGreaterThan(90);
+    assertThat(ended.inconclusive()).isZero();
+  }
+
   @Test
   void aFleetThatWasScaledDownWaitsForNobodyAndARunOutlastsATimeWithNone() {
     fleet.add(40, 1, 100);

@@ -35,6 +35,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,9 @@ final class FleetSimulation implements AutoCloseable {
     /** Such a trial makes one step, and is stopped after {@link #LOOP_MILLIS}. */
     Predicate<TrialId> loops = trial -> false;
 
+    /** Such a seed's trial keeps moving for longer than any test. */
+    LongPredicate isEndless = seed -> false;
+
     /** If not empty, why it runs no trial. */
     String handsBack = "";
 
@@ -129,6 +133,7 @@ final class FleetSimulation implements AutoCloseable {
               + (cold ? startMillis : 0)
               + (trial.clean() ? coldMillis : 0);
       millis = loops.test(trial.id()) ? LOOP_MILLIS : millis;
+      millis = isEndless.test(trial.id().seed()) ? Integer.MAX_VALUE : millis;
       tookMillis.put(trial, millis);
       endsAtMillis.put(trial, nowMillis + millis);
       executions++;
