@@ -28,7 +28,8 @@ record MainBranch(Rows rows, Queries queries, String pipeline) {
    * old commit again, at any size, does not make it the newest. Empty if all have expired.
    */
   List<RunPage.Summary> sinceGreen() {
-    List<RunPage.Summary> named = sinceGreen(run -> !isNameless(run));
+    Repeats repeats = new Repeats(rows, pipeline);
+    List<RunPage.Summary> named = sinceGreen(run -> !isNameless(run) && !repeats.includes(run));
     return named.isEmpty() ? sinceGreen(run -> true) : named;
   }
 

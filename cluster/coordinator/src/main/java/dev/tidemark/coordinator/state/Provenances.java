@@ -19,7 +19,7 @@ final class Provenances {
     return Key.then(Key.runsOf(pipeline), run);
   }
 
-  private static @Nullable Provenance of(Rows rows, String pipeline, long run) {
+  static @Nullable Provenance of(Rows rows, String pipeline, long run) {
     byte[] row = rows.get(key(pipeline, run));
     return row == null || row.length == 0 ? null : Documents.read(row, Provenance.class);
   }

@@ -116,6 +116,15 @@ final class Sharing {
         .toList();
   }
 
+  /** Under any label, with its echoes, in no order. */
+  static List<Long> numbersOfAllRuns(Rows rows, String commit) {
+    Book book = Book.find(rows, commit);
+    return book == null
+        ? List.of()
+        : Stream.concat(book.runs().stream(), echoes(rows, Key.echoesOf(book.number())).stream())
+            .toList();
+  }
+
   static void storeEcho(Change change, Run echo) {
     Plan plan = echo.plan;
     change.putJson(Key.run(plan.number()), echo);

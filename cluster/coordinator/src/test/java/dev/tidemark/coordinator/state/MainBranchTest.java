@@ -94,7 +94,16 @@ class MainBranchTest {
   }
 
   private RunStatus gate(@Nullable Label label, String build, String spec, boolean passes) {
-    RunOptions one = RunOptions.of(1, 0L, 0);
+    return gate(label, build, spec, passes, null);
+  }
+
+  private RunStatus gate(
+      @Nullable Label label,
+      String build,
+      String spec,
+      boolean passes,
+      @Nullable Provenance whose) {
+    RunOptions one = RunOptions.of(1, 0L, 0).from(whose);
     RunStatus run =
         state.share(
             new Submission(
@@ -166,14 +175,36 @@ class MainBranchTest {
     assertThat(state.queries.usageSince(Long.MAX_VALUE).teams()).isEmpty();
   }
 
-  @Test
-  void anOldBuildUnderANewLabelCountsAsTheNewestCommit() {
-    gate(new Label("c1", null), "right", "a", true);
-    gate(new Label("c2", null), "wrong", "a", false);
-    gate(new Label("c1-larger", null), "right", "a-larger", true);
+  private static Provenance inCi(String revision) {
+    return new Provenance("main", false, "bot", "https://example.com/commit/" + revision);
+  }
 
-    assertThat(labels(state.queries.pipelines().latest()))
-        .as("expected to fail: relabelled-old-commit-counts-as-newest")
-        .containsExactly("c1-larger");
+  private List<String> newestAfter(String label, String build, String spec, Provenance whose) {
+    gate(new Label(label, null), build, spec, !build.equals("wrong"), whose);
+    return labels(state.queries.pipelines().latest());
+  }
+
+  @Test
+  void anOldCommitUnderANewLabelIsNotTheNewest_butARevertIs() {
+    newestAfter("c0", "right", "a", inCi("c0"));
+    newestAfter("c1", "right", "a", inCi("c1"));
+    newestAfter("c2", "wrong", "a", inCi("c2"));
+
+    assertThat(newestAfter("c1-larger", "right", "a-larger", inCi("c1"))).containsExactly("c2");
+    assertThat(newestAfter("c1-again", "right", "a", inCi("c1"))).containsExactly("c2");
+    assertThat(newestAfter("by-hand", "right", "a-smaller", null)).containsExactly("c2");
+    assertThat(newestAfter("c3", "right", "a-larger", inCi("c3"))).containsExactly("c3");
+    assertThat(newestAfter("c3-nightly", "right", "a-huge", inCi("c3")))
+        .containsExactly("c3-nightly");
+    assertThat(newestAfter("c2-larger", "wrong", "a-larger", inCi("c2")))
+        .containsExactly("c3-nightly");
+  }
+
+  @Test
+  void aLinkThatNeverChangesHidesNoRevert() {
+    newestAfter("c1", "wrong", "a", inCi("any"));
+    newestAfter("c2", "right", "a", inCi("any"));
+
+    assertThat(newestAfter("c3", "wrong", "a", inCi("any"))).containsExactly("c3");
   }
 }
