@@ -15,6 +15,6 @@ The leader writes it at its next tick. A call for the run's status, or a submit,
 
 The facts are still combined by code, in `GateRule`. A release that adds a kind of obstacle must count it only from its own cluster version, as 0.9.0 does with unconfirmed failures.
 
-**What is left.** A list of runs does not wait for the conclusion, so for a tenth of a second it shows the leader's own reading. The lists of what was assumed and not checked are still worded by the leader's release.
+**What is left.** The lists of what was assumed and not checked are still worded by the leader's release.
 
 **Cost.** One small entry of the log for each complete run, and one round trip of the log before its last status. I did not time that.

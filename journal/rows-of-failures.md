@@ -16,7 +16,7 @@ A new commit is still compared with every failed commit that is kept. That happe
 
 **Wrong guesses.**
 
-- A later failure of the same kind that had read less first got a row of its own, since it reaches further. The simulated cluster refuted that within 100 histories: once a kind is confirmed, such a failure is saved on one machine's word, and a sick machine's failed the commit that mended the true one. Now it takes a witness, unless it read something of its own. To demand one always was wrong too: a tester showed a second bug of the same kind that then reached nobody.
+- A later failure of the same kind that had read less first got a row of its own, since it reaches further. The simulated cluster refuted that within 100 histories: once a kind is confirmed, such a failure is saved on one machine's word, and a sick machine's failed the commit that mended the true one. To give it no row was wrong too: a tester showed a second bug of the same kind that then reached nobody. Now [its run gets it a witness](bugs/second-bug-of-one-kind-has-no-row.md).
 - One failed seed for each kind was asked for, until any later commit passed it. A sick machine, or a branch that never had the bug, then ended that. Now five are, and the pass must be of the same branch and of a machine that stays trusted.
 - An alarm between two distrusted machines was never lifted. The model found that in 2 of 40 histories. It is now lifted, and the seed runs again.
 - The old links were to be deleted. But entries of version 0.9 must give the rows that 0.9.0 gives, so `LateFailures` and `BorrowerSearch` stay for as long as a node of 0.9.0 may run beside this release.

@@ -9,7 +9,7 @@ Found by models, testing 0.9.0. A job of which no two executions ever agreed pas
 **Fix.** `Vouching` marks each pass that lacks a trusted machine, or two agreeing executions after a disagreement. No run with such a seed passes until it has run again. The state notes each machine that gives a result.
 To mark all at the distrust would rewrite every commit of 90 days in one entry. To look at each reading would scan 20,000 rows for each line of a list. So a commit is looked through once, when it runs or is read.
 
-A machine that is off, and has given no result since cluster version 0.10, is still unknown. It can be distrusted once a worker runs on it again.
+A machine that is off, and has given no result since cluster version 0.10, was [still unknown](machine-from-before-the-upgrade-is-unknown.md).
 
 **Fault tests.** `ConfirmedFindingsTest` expected a pass as soon as the alarms were lifted. It now expects one after the next submit. The simulated cluster demanded that a right commit's complete run passes. It now accepts this one reason, if one of its seeds has no acknowledged execution by another machine, or a wrong one by a distrusted machine.
 

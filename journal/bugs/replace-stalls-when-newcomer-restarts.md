@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** If the newcomer then never joins, the group stays at two until another is added.
 
-**Test.** `ReplacementTest.thatOfADeadMemberOfThreeOutlastsTheNewcomersRestart`.
+**Test.** `ReplacementTest.thatOfADeadMemberOfThreeOutlastsTheNewcomersRestart`. It holds too if the newcomer is wiped, which the known issues had gone on listing.

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Submission;
+import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -140,5 +142,21 @@ final class Facts {
     return one.outcome() == other.outcome()
         && Objects.equals(one.traceSha256(), other.traceSha256())
         && Objects.equals(one.outputSha256(), other.outputSha256());
+  }
+
+  /** Whether some seed of the run has only distrusted machines' results, or a wrong pass of one. */
+  boolean lacksATrustedWord(RunStatus run) {
+    return seedsOf(run).stream().anyMatch(seed -> lacksATrustedWord(trial(run.commitId(), seed)));
+  }
+
+  private boolean lacksATrustedWord(Trial trial) {
+    Predicate<Execution> isDistrusted = each -> cluster.operator.hasAskedToDistrust(each.machine());
+    return trial.executed.stream()
+            .filter(isDistrusted)
+            .anyMatch(each -> each.wrong() && each.verdict().outcome() == Outcome.PASS)
+        || trial.acknowledged.stream()
+            .map(Acknowledged::execution)
+            .filter(Execution::isConclusive)
+            .allMatch(isDistrusted);
   }
 }

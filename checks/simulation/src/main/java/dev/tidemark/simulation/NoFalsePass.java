@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -93,20 +92,7 @@ final class NoFalsePass implements Invariant {
   /** A run that had completed before the distrust then waits to be submitted again. */
   private boolean mayRestOnADistrustedMachine(RunStatus run) {
     return String.valueOf(run.reason()).startsWith("A distrusted machine")
-        && Facts.seedsOf(run).stream()
-            .anyMatch(seed -> lacksATrustedWord(facts.trial(run.commitId(), seed)));
-  }
-
-  private boolean lacksATrustedWord(Facts.Trial trial) {
-    Predicate<Execution> isDistrusted =
-        each -> facts.cluster.operator.hasAskedToDistrust(each.machine());
-    return trial.executed.stream()
-            .filter(isDistrusted)
-            .anyMatch(each -> each.wrong() && each.verdict().outcome() == Outcome.PASS)
-        || trial.acknowledged.stream()
-            .map(Facts.Acknowledged::execution)
-            .filter(Execution::isConclusive)
-            .allMatch(isDistrusted);
+        && facts.lacksATrustedWord(run);
   }
 
   private void requireEarned(RunStatus run, long askedAtMillis) {

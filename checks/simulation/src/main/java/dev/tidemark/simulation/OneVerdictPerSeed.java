@@ -70,13 +70,11 @@ final class OneVerdictPerSeed implements Invariant {
     }
   }
 
-  /** A run may also follow one that has completed, and in which a distrusted machine had a hand. */
+  /** A run may also follow one that has completed, and that lacks a trusted word. */
   private boolean awaitsAWord(RunStatus run, Queries state) {
     return run.state() == RunStatus.State.COMPLETE
         && state.awaitsAWord(run.run())
-        && Facts.seedsOf(run).stream()
-            .flatMap(seed -> facts.trial(run.commitId(), seed).executed.stream())
-            .anyMatch(each -> facts.cluster.operator.hasAskedToDistrust(each.machine()));
+        && facts.lacksATrustedWord(run);
   }
 
   void accepted(Pipeline pipeline, RunStatus run) {

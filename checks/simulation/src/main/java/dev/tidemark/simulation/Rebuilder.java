@@ -196,7 +196,8 @@ final class Rebuilder {
     if (!holds) {
       cluster.promises.broken(
           promise,
-          "Run %s of the jar %s shows what is not its own".formatted(run.run(), pipeline.jar()));
+          "Run %s of the jar %s shows what is not its own: %s, %s"
+              .formatted(run.run(), pipeline.jar(), run.outcome(), run.reason()));
     }
   }
 

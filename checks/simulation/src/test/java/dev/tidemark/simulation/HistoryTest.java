@@ -50,6 +50,20 @@ class HistoryTest {
     assertThat(History.of(seed, null).breach()).isNull();
   }
 
+  /** A submit comes just after a distrust, and its run lacks no word. */
+  @ParameterizedTest
+  @ValueSource(longs = {2103, 2272})
+  void aDistrustAloneBeginsNoSecondRun(long seed) {
+    assertThat(History.of(seed, null).breach()).isNull();
+  }
+
+  /** It adds a failure to a wrong commit's, and has read less. */
+  @ParameterizedTest
+  @ValueSource(longs = {389, 468, 994, 1598, 2002, 2383, 2386})
+  void aSickMachineFailsNoRightCommit(long offset) {
+    assertThat(History.of(Rebuilder.FIRST_SEED + offset, null).breach()).isNull();
+  }
+
   @Test
   void aSeedReplaysExactlyWhetherOrNotItIsWatched() {
     Set<Long> fingerprints = new HashSet<>();

@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replacement whose newcomer has its vote, and for lack of room not yet the jars. */
 @Timeout(300)
@@ -89,14 +91,18 @@ class ReplacementTest {
                     && frame.getMethodName().equals("replace"));
   }
 
-  @Test
-  void thatOfADeadMemberOfThreeOutlastsTheNewcomersRestart() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thatOfADeadMemberOfThreeOutlastsTheNewcomersRestart(boolean wiped) throws IOException {
     start(3);
     cluster.stop(old);
     var replacing = replaceUntilTheVote(cluster.client(ClusterSetup.ADMIN));
 
     cluster.stop("fresh");
     assertThat(cluster.client().runs(null, null, 10).runs()).hasSize(1);
+    if (wiped) {
+      Folders.delete(cluster.data("fresh"));
+    }
     cluster.freeBytes.clear();
     cluster.start("fresh");
 

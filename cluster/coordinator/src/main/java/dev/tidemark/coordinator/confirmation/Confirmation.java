@@ -81,7 +81,8 @@ public final class Confirmation {
   }
 
   /**
-   * What is saved with the word that is believed. One that agrees with it serves as its recheck.
+   * What is saved with the word that is believed. One that agrees with it serves as its recheck,
+   * unless that would make a machine its own witness.
    */
   public List<Word> beside(Word believed) {
     List<Word> others = those(word -> !word.repeats(believed));
@@ -91,6 +92,7 @@ public final class Confirmation {
             .filter(
                 word -> word.agreesWith(believed) && word.verdict().agreesWith(believed.verdict()))
             .filter(word -> !word.warm() || !believed.warm())
+            .filter(word -> witnesses == 1 || isOnTwoMachines(believed))
             .limit(1)
             .toList();
   }

@@ -21,6 +21,7 @@ import dev.tidemark.protocol.message.SubmissionRules;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 
@@ -175,6 +176,8 @@ public final class RunService {
 
   public CompletableFuture<Pipelines> pipelines() {
     return read(Queries::pipelines)
+        .thenCompose(
+            all -> concluded(all, List.of(all.latest(), all.turnedRed(), all.deployedRuns())))
         .thenApply(
             all ->
                 new Pipelines(
@@ -185,7 +188,38 @@ public final class RunService {
   }
 
   public CompletableFuture<RunPage> page(Function<Queries, RunPage> query) {
-    return read(query).thenApply(page -> new RunPage(placed(page.runs()), page.next()));
+    return read(query)
+        .thenCompose(page -> concluded(page, List.of(page.runs())))
+        .thenApply(page -> new RunPage(placed(page.runs()), page.next()));
+  }
+
+  /** As for {@link #shown}. The lists have this leader's readings, which it now writes down. */
+  private <T> CompletableFuture<T> concluded(T answer, List<List<RunPage.Summary>> lists) {
+    return CompletableFuture.allOf(
+            lists.stream()
+                .flatMap(List::stream)
+                .filter(run -> run.state() == RunStatus.State.COMPLETE)
+                .map(RunPage.Summary::run)
+                .distinct()
+                .flatMap(id -> conclude(id).stream())
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(any -> answer);
+  }
+
+  private Optional<CompletableFuture<?>> conclude(String id) {
+    return queries
+        .toConcludeIfKept(id)
+        .map(command -> proposer.propose(command).exceptionally(RunService::unlessExpired));
+  }
+
+  private static Command.Reply unlessExpired(Throwable failure) {
+    if (failure.getCause() instanceof ApiException refusal
+        && refusal.code() == ApiError.Code.NOT_FOUND) {
+      return new Command.Reply(null, List.of(), null);
+    }
+    throw failure instanceof CompletionException wrapped
+        ? wrapped
+        : new CompletionException(failure);
   }
 
   /** Adds where each unfinished run stands in the queue. */

@@ -141,6 +141,7 @@ public final class WorkService {
     return chunks;
   }
 
+  /** It may block for seconds. */
   public CompletableFuture<Trust> changeTrust(Trust.Change change) {
     Integer witnesses = change.witnesses();
     SubmissionRules.require(
@@ -149,9 +150,11 @@ public final class WorkService {
     Stream.of(change.distrust(), change.restore())
         .filter(Objects::nonNull)
         .forEach(machine -> SubmissionRules.checkName("The machine's id", machine));
-    boolean isHere = change.distrust() != null && scheduler().hasWorkerOn(change.distrust());
+    String sick = change.distrust();
+    boolean isKnown =
+        sick != null && (scheduler().hasWorkerOn(sick) || queries.mayHaveAResultFrom(sick));
     return proposer
-        .propose(new Command.ChangeTrust(change, isHere, leadership.clock().epochMillis()))
+        .propose(new Command.ChangeTrust(change, isKnown, leadership.clock().epochMillis()))
         .thenApply(reply -> queries.trust());
   }
 

@@ -181,7 +181,8 @@ public sealed interface Command {
   /**
    * Says whose word counts.
    *
-   * @param machineIsHere whether the machine to distrust has a live worker
+   * @param machineIsHere whether the machine to distrust has a live worker, or may be among the
+   *     {@link EarlierMachines}
    */
   record ChangeTrust(Trust.Change change, boolean machineIsHere, long nowMillis)
       implements Command {}

@@ -3,17 +3,20 @@ package dev.tidemark.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.coordinator.store.Change;
-import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.protocol.message.Obstacles;
+import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.protocol.reuse.Reads;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the failures and alarms of one command their {@link FailureRows}. */
@@ -41,8 +44,12 @@ public final class FailureIntake {
   private final Map<List<Object>, Optional<FailureRows.Read>> resolved = new HashMap<>();
   private final Map<String, List<Plan>> plans = new HashMap<>();
   private final List<Note> notes;
+  private final Findings findings;
+  private final Map<TrialId, Set<Integer>> failedOn = new HashMap<>();
+  private final List<Wrong> further = new ArrayList<>();
 
-  FailureIntake(Change change, Command.Testify command, List<Note> notes) {
+  FailureIntake(Change change, Command.Testify command, List<Note> notes, Findings findings) {
+    this.findings = findings;
     this.change = change;
     this.command = command;
     this.notes = notes;
@@ -55,10 +62,21 @@ public final class FailureIntake {
         place -> readsOfExecutions.put(command.save().executions().get(place), reads));
   }
 
-  /** The command's words, verdicts and reads must be stored by now. */
-  void take(List<Wrong> saved) {
+  /**
+   * The command's words, verdicts and reads must be stored by now.
+   *
+   * @return those that reach further than any before them, and lack a witness
+   */
+  List<Wrong> take(List<Wrong> saved) {
     for (Note note : notes) {
       note.words.forEach(place -> takeWord(command.notes().get(place), note.reads));
+    }
+    for (Wrong wrong : saved) {
+      if (wrong.verdict.outcome() == Outcome.FAIL) {
+        failedOn
+            .computeIfAbsent(trialOf(wrong), any -> new HashSet<>())
+            .add(wrong.execution.worker());
+      }
     }
     for (Wrong wrong : saved) {
       if (wrong.verdict.outcome() == Outcome.FAIL) {
@@ -68,6 +86,12 @@ public final class FailureIntake {
         takeAlarm(wrong);
       }
     }
+    return further.stream()
+        .filter(
+            wrong ->
+                FailureRows.seedsToWitness(change, wrong.run)
+                    .anyMatch(seed -> seed == wrong.verdict.seed()))
+        .toList();
   }
 
   private void takeWord(Findings.Note note, Reads reads) {
@@ -118,22 +142,28 @@ public final class FailureIntake {
   private void add(
       Wrong wrong, FailureRow.Kind kind, Obstacles.@Nullable Sign sign, FailureRows.Read read) {
     var way = new FailureRows.Way(wrong.run, kind, sign, wrong.row.has(Saved.WITHOUT_PREVIOUS));
-    tableOf(wrong.run)
-        .add(
-            way,
-            read,
-            wrong.verdict.seed(),
-            wrong.execution.worker(),
-            kind == FailureRow.Kind.ALARM || isWitnessed(wrong));
+    boolean witnessed = kind == FailureRow.Kind.ALARM || isWitnessed(wrong);
+    if (tableOf(wrong.run)
+        .add(way, read, wrong.verdict.seed(), wrong.execution.worker(), witnessed)) {
+      further.add(wrong);
+    }
   }
 
-  /** Its witness follows it in the same command, so this reads the row as it is in the end. */
+  /** Its witness may have come before it, or follow it in the same command. */
   private boolean isWitnessed(Wrong wrong) {
-    byte[] row =
-        requireNonNull(
-            change.get(Key.then(Key.verdictsOf(wrong.run.commitNumber()), wrong.verdict.seed())));
-    return TrustRule.load(change).witnesses() == 1
-        || (Saved.isRechecked(row) && !Saved.hasReruns(row));
+    Set<Integer> machines = new HashSet<>(requireNonNull(failedOn.get(trialOf(wrong))));
+    findings
+        .closedWordsOn(trialOf(wrong))
+        .filter(word -> word.fails() && !VerdictRule.contradict(word.verdict(), wrong.verdict))
+        .forEach(word -> machines.add(word.machine().hashCode()));
+    if (wrong.row.verdict().agreesWith(wrong.verdict)) {
+      machines.add(wrong.row.worker());
+    }
+    return machines.size() >= TrustRule.load(change).witnesses();
+  }
+
+  private static TrialId trialOf(Wrong wrong) {
+    return new TrialId(wrong.run.commit(), wrong.verdict.seed());
   }
 
   private Optional<FailureRows.Read> readBy(Wrong wrong) {

@@ -6,6 +6,7 @@ import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.message.Obstacles;
 import dev.tidemark.protocol.reuse.Reads;
+import dev.tidemark.verdict.Outcome;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -42,6 +43,11 @@ record FailureRow(
     FAILURE,
     /** A failure that waits for a witness. */
     UNCONFIRMED,
+    /**
+     * A failure that was saved on one machine's word, and reaches further than any before it. It
+     * counts once another machine has seen its seed fail.
+     */
+    FURTHER,
     ALARM
   }
 
@@ -67,6 +73,22 @@ record FailureRow(
     return seeds.size() == MOST_LISTED
         ? Findings.seedsOf(rows, number).stream()
         : seeds.stream().filter(seed -> Findings.isOpen(rows, number, seed));
+  }
+
+  /** Of a {@link Kind#FURTHER} row, the one seed. */
+  Saved savedSeed(Rows rows) {
+    return requireNonNull(Saved.load(rows, Book.of(rows, commit).number(), seeds.get(0)));
+  }
+
+  /** An alarm is no longer waiting: it is for an operator to settle. */
+  boolean awaitsAWitness(Rows rows) {
+    if (kind != Kind.FURTHER || machines.size() >= TrustRule.load(rows).witnesses()) {
+      return false;
+    }
+    Saved saved = savedSeed(rows);
+    return saved.verdict().outcome() == Outcome.FAIL
+        && !saved.has(Saved.ALARM)
+        && wasSeenByOneNotAmong(ReuseRule.distrusted(rows));
   }
 
   /** One whose alarm has not been lifted. */

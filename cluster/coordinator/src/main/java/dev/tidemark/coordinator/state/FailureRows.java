@@ -9,11 +9,14 @@ import dev.tidemark.protocol.message.Obstacles;
 import dev.tidemark.protocol.reuse.Reads;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +24,14 @@ import org.jspecify.annotations.Nullable;
  * them, through its {@link Holding}. An instance adds to the rows of one commit, in one command.
  */
 final class FailureRows {
+  /** So many witnessed executions with one sign get rows, if their reads differ at all. */
+  private static final int REPEATS = 4;
+
   /**
    * Warm runners have each read something else. After so many rows for one sign, only an execution
    * that read less than all before it gets another, as one in a new JVM does.
    */
-  private static final int REPEATS = 4;
+  private static final int MOST_OF_A_SIGN = 16;
 
   /** Reads that are whole, with their digest. */
   record Read(Reads reads, String digest) {
@@ -36,11 +42,18 @@ final class FailureRows {
 
   /** How an execution of that run went wrong. */
   record Way(
-      Plan run, FailureRow.Kind kind, Obstacles.@Nullable Sign sign, boolean withoutPrevious) {}
+      Plan run, FailureRow.Kind kind, Obstacles.@Nullable Sign sign, boolean withoutPrevious) {
+    private boolean isThatOf(FailureRow row) {
+      return (row.kind() == FailureRow.Kind.FURTHER ? FailureRow.Kind.FAILURE : row.kind()) == kind
+          && Objects.equals(row.sign(), sign)
+          && row.withoutPrevious() == withoutPrevious;
+    }
+  }
 
   private final Change change;
   private final Plan anyRun;
   private final List<FailureRow> own;
+  private final Map<String, Reads> readsByDigest = new HashMap<>();
 
   FailureRows(Change change, Plan anyRun) {
     this.change = change;
@@ -56,6 +69,13 @@ final class FailureRows {
       find(rows, run, number).ifPresent(own::add);
     }
     return own;
+  }
+
+  /** The failed seeds of the run's commit that count for no other until they have a witness. */
+  static Stream<Long> seedsToWitness(Rows rows, Plan run) {
+    return of(rows, run).stream()
+        .filter(row -> row.awaitsAWitness(rows))
+        .map(row -> row.seeds().get(0));
   }
 
   /** Of the run's pipeline and harness. */
@@ -79,48 +99,70 @@ final class FailureRows {
   Optional<Read> readBy(long seed, Obstacles.Sign sign) {
     return own.stream()
         .filter(row -> sign.equals(row.sign()) && row.seeds().contains(seed))
-        .min(Comparator.comparing(FailureRow::kind))
+        .min(Comparator.comparing(row -> row.kind() == FailureRow.Kind.UNCONFIRMED))
         .map(row -> new Read(row.readsIn(change).orElseThrow(), row.reads()));
   }
 
   /**
    * @param witnessed false for a failure that was saved on one machine's word, since its kind had
-   *     been confirmed. That may be a sick machine's, so it gets a row only if it read something
-   *     that no other did
+   *     been confirmed. That may be a sick machine's, so it counts for no further commit until it
+   *     has a witness
+   * @return whether the seed is to run again for that reason
    */
-  void add(Way way, Read read, long seed, int machine, boolean witnessed) {
-    List<FailureRow> repeated =
-        own.stream()
-            .filter(
-                row ->
-                    row.kind() == way.kind
-                        && Objects.equals(row.sign(), way.sign)
-                        && row.withoutPrevious() == way.withoutPrevious)
-            .toList();
+  boolean add(Way way, Read read, long seed, int machine, boolean witnessed) {
+    List<FailureRow> repeated = own.stream().filter(way::isThatOf).toList();
+    repeated.stream()
+        .filter(
+            row -> witnessed && row.kind() == FailureRow.Kind.FURTHER && row.seeds().get(0) == seed)
+        .forEach(row -> join(row, seed, machine));
     Set<Integer> distrusted = ReuseRule.distrusted(change);
-    boolean isFirst = repeated.stream().noneMatch(row -> row.wasSeenByOneNotAmong(distrusted));
-    boolean tellsMore =
-        repeated.size() < REPEATS
-            || repeated.stream().allMatch(row -> row.questions() > read.reads.asked().size());
-    boolean isNew =
-        isFirst
-            || (tellsMore
-                && (witnessed || repeated.stream().noneMatch(row -> hasAllOf(row, read))));
-    FailureRow home =
+    List<FailureRow> standing =
         repeated.stream()
-            .filter(row -> row.reads().equals(read.digest))
+            .filter(row -> row.wasSeenByOneNotAmong(distrusted))
+            .filter(row -> row.kind() == way.kind || !row.savedSeed(change).has(Saved.ALARM))
+            .toList();
+    List<FailureRow> sure = repeated.stream().filter(row -> row.kind() == way.kind).toList();
+    FailureRow same =
+        sure.stream().filter(row -> row.reads().equals(read.digest)).findFirst().orElse(null);
+    if (same != null) {
+      join(same, seed, machine);
+      return false;
+    }
+    FailureRow wider =
+        standing.stream()
+            .filter(row -> !(witnessed && row.awaitsAWitness(change)) && reachesAsFar(row, read))
             .findFirst()
-            .orElse(isNew ? null : repeated.get(repeated.size() - 1));
-    if (home == null) {
+            .orElse(null);
+    boolean hasRoom =
+        standing.isEmpty()
+            || repeated.size() < (wider == null ? MOST_OF_A_SIGN : REPEATS)
+            || repeated.stream().allMatch(row -> row.questions() > read.reads.asked().size());
+    if (witnessed && hasRoom) {
       begin(way, read, List.of(seed), List.of(machine));
-    } else if (home.add(seed, machine)) {
-      change.putJson(keyOf(anyRun, home.number()), home);
+    } else if (wider == null && hasRoom) {
+      var further = new Way(way.run, FailureRow.Kind.FURTHER, way.sign, way.withoutPrevious);
+      begin(further, read, List.of(seed), List.of(machine));
+      return true;
+    } else if (wider != null && wider.kind() == way.kind) {
+      join(wider, seed, machine);
+    } else if (!sure.isEmpty()) {
+      join(sure.get(sure.size() - 1), seed, machine);
+    }
+    return false;
+  }
+
+  private void join(FailureRow row, long seed, int machine) {
+    if (row.add(seed, machine)) {
+      change.putJson(keyOf(anyRun, row.number()), row);
     }
   }
 
-  private boolean hasAllOf(FailureRow row, Read read) {
-    return row.reads().equals(read.digest)
-        || read.reads.asked().without(row.readsIn(change).orElseThrow().asked()).size() == 0;
+  /** Whether every commit that is alike in these reads is alike in the row's too. */
+  private boolean reachesAsFar(FailureRow row, Read read) {
+    Reads had =
+        readsByDigest.computeIfAbsent(row.reads(), any -> row.readsIn(change).orElseThrow());
+    return had.hosts().equals(read.reads.hosts())
+        && had.asked().without(read.reads.asked()).size() == 0;
   }
 
   void begin(Way way, Read read, List<Long> seeds, List<Integer> machines) {

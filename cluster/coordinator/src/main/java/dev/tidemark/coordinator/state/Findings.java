@@ -83,6 +83,8 @@ public final class Findings {
   private final Map<String, Changed> changed = new LinkedHashMap<>();
   private final Map<String, List<Run>> runs = new HashMap<>();
 
+  private final Map<TrialId, List<Entry>> closed = new HashMap<>();
+
   Findings(Change change) {
     this.change = change;
   }
@@ -104,6 +106,7 @@ public final class Findings {
     if (entry == null) {
       if (row != null) {
         change.delete(key);
+        closed.put(note.trial, row.entries);
         count(commit, seed, -1);
       }
     } else if (row != null) {
@@ -115,6 +118,11 @@ public final class Findings {
       change.putJson(key, new Row(commit, List.of(entry)));
       count(commit, seed, 1);
     }
+  }
+
+  /** The words on a seed that this command has closed. */
+  Stream<Word> closedWordsOn(TrialId trial) {
+    return closed.getOrDefault(trial, List.of()).stream().map(entry -> entry.word(trial.seed()));
   }
 
   /** Returns whether that was news: another execution, or the difference that one lacked. */

@@ -58,32 +58,54 @@ final class HeldFailures {
    */
   private void add(Held held) {
     FailureRow row = held.row;
-    if (held.upgraded && !(row.kind() == FailureRow.Kind.FAILURE && row.withoutPrevious())) {
+    if (held.upgraded && (row.kind() == FailureRow.Kind.ALARM || !row.withoutPrevious())) {
       return;
     }
     switch (row.kind()) {
       case FAILURE -> {
         if (row.wasSeenByOneNotAmong(distrusted) || EarlierFailures.counted(rows, row, plan)) {
-          failures.computeIfAbsent(row.run(), any -> new ArrayList<>()).add(held);
+          count(held);
         }
       }
-      case ALARM ->
-          row.alarmedSeed(rows)
-              .ifPresent(
-                  seed ->
-                      known.alarms().add(new KnownFailures.Alarm(row.runWith(rows, seed), seed)));
-      case UNCONFIRMED ->
-          row.openSeeds(rows)
-              .forEach(
-                  seed ->
-                      known
-                          .unconfirmed()
-                          .add(
-                              new KnownFailures.Unconfirmed(
-                                  row.runWith(rows, seed),
-                                  "A trial of a build" + KnownFailures.ALIKE,
-                                  held.sameSpec ? seed : null)));
+      case FURTHER -> {
+        if (row.wasSeenByOneNotAmong(distrusted)) {
+          addFurther(held);
+        }
+      }
+      case ALARM -> row.alarmedSeed(rows).ifPresent(seed -> addAlarm(row, seed));
+      case UNCONFIRMED -> row.openSeeds(rows).forEach(seed -> addUnconfirmed(held, seed));
     }
+  }
+
+  private void addFurther(Held held) {
+    Saved saved = held.row.savedSeed(rows);
+    if (saved.has(Saved.ALARM)) {
+      addAlarm(held.row, saved.verdict().seed());
+    } else if (held.row.awaitsAWitness(rows)) {
+      addUnconfirmed(held, saved.verdict().seed());
+    } else if (held.row.machines().size() > 1
+        || held.row.wasSeenByOneNotAmong(TrustRule.everDistrusted(rows))) {
+      // To take a machine back does not revive a word that a distrust has settled.
+      count(held);
+    }
+  }
+
+  private void count(Held held) {
+    failures.computeIfAbsent(held.row.run(), any -> new ArrayList<>()).add(held);
+  }
+
+  private void addAlarm(FailureRow row, long seed) {
+    known.alarms().add(new KnownFailures.Alarm(row.runWith(rows, seed), seed));
+  }
+
+  private void addUnconfirmed(Held held, long seed) {
+    known
+        .unconfirmed()
+        .add(
+            new KnownFailures.Unconfirmed(
+                held.row.runWith(rows, seed),
+                "A trial of a build" + KnownFailures.ALIKE,
+                held.sameSpec ? seed : null));
   }
 
   private void addFailures(List<Held> ofOneRun) {

@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.consensus.ReplicatedState;
 import dev.tidemark.coordinator.store.Change;
@@ -242,20 +243,27 @@ public final class Ledger implements ReplicatedState {
     Findings findings = new Findings(change);
     testify.notes().forEach(findings::take);
     findings.recount();
-    List<FailureIntake.Wrong> wrong = new ArrayList<>();
-    List<Receipt.Fate> fates = save(testify.save(), wrong, change, effects);
+    Map<String, Optional<VerdictRule>> rules = new LinkedHashMap<>();
+    List<Receipt.Fate> fates = save(testify.save(), rules, change);
+    List<VerdictRule> used = rules.values().stream().flatMap(Optional::stream).toList();
     Readings.take(change, testify.save(), testify.reads(), fates);
     if (Versions.isAtLeast(change, ClusterVersion.V0_10)) {
-      new FailureIntake(change, testify, failures).take(wrong);
+      List<FailureIntake.Wrong> wrong =
+          used.stream().flatMap(rule -> rule.wrong().stream()).toList();
+      for (FailureIntake.Wrong each :
+          new FailureIntake(change, testify, failures, findings).take(wrong)) {
+        requireNonNull(rules.get(each.run().commit()))
+            .ifPresent(rule -> rule.askForAWitness(each.verdict().seed()));
+      }
     }
+    used.forEach(rule -> rule.finish(effects));
     findings.finish(effects, testify.save().nowMillis());
     effects.notes().addAll(testify.notes());
     return new Command.Reply(null, fates, null);
   }
 
   private static List<Receipt.Fate> save(
-      Command.Save save, List<FailureIntake.Wrong> wrong, Change change, Effects effects) {
-    Map<String, Optional<VerdictRule>> rules = new LinkedHashMap<>();
+      Command.Save save, Map<String, Optional<VerdictRule>> rules, Change change) {
     Map<List<String>, AskedSeeds> asked = new HashMap<>();
     Function<Plan, AskedSeeds> askedSeeds =
         run ->
@@ -276,10 +284,6 @@ public final class Ledger implements ReplicatedState {
               .computeIfAbsent(execution.commit(), open)
               .map(rule -> rule.save(execution))
               .orElse(Receipt.Fate.UNWANTED));
-    }
-    for (VerdictRule rule : rules.values().stream().flatMap(Optional::stream).toList()) {
-      rule.finish(effects);
-      wrong.addAll(rule.wrong());
     }
     return fates;
   }

@@ -226,6 +226,18 @@ public final class Queries {
     return Optional.of(new Command.Conclude(id, view.conclusion()));
   }
 
+  /** The same, for a run of a list, which may be expiring. */
+  public Optional<Command.Conclude> toConcludeIfKept(String id) {
+    return atOnce(
+            still ->
+                still
+                    .runNumbered(Plan.numberOf(id))
+                    .filter(Run::lacksConclusion)
+                    .filter(run -> still.harnessOf(run.source().commit()).isPresent())
+                    .flatMap(run -> still.toConclude(id)))
+        .value();
+  }
+
   /** Read after the rows that refer to its cells, so that it has them all. */
   private Book book(Run run) {
     return present(
@@ -441,6 +453,11 @@ public final class Queries {
   /** Whether a distrust leaves some of the run's passes in doubt, or may. */
   public boolean awaitsAWord(String id) {
     return run(id).awaitsAWord(rows);
+  }
+
+  /** It may take seconds. */
+  public boolean mayHaveAResultFrom(String machine) {
+    return new EarlierMachines(rows, EarlierMachines.MOST_ROWS).mayInclude(machine);
   }
 
   public Trust trust() {

@@ -82,6 +82,10 @@ public final class Run {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   int unvouched;
 
+  /** Its seeds that are yet to run again for a {@link FailureRow.Kind#FURTHER} row. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  SortedSet<Long> toWitness = new TreeSet<>();
+
   /** Null until a leader has written it, which is just after the run completes. */
   @Nullable Conclusion conclusion;
 
@@ -112,6 +116,9 @@ public final class Run {
   void countSlice(Rows rows, long sliceBytes, Consumer<Saved> each) {
     Settings settings = Settings.load(rows);
     int from = Objects.requireNonNullElse(uncountedFrom, 0);
+    FailureRows.seedsToWitness(rows, plan)
+        .filter(seed -> plan.seeds().indexOf(seed) >= from)
+        .forEach(this::askForAWitness);
     uncountedFrom = null;
     AtomicLong bytes = new AtomicLong();
     plan.seeds()
@@ -236,6 +243,12 @@ public final class Run {
             });
   }
 
+  void askForAWitness(long seed) {
+    if (running() && plan.seeds().indexOf(seed) >= 0) {
+      toWitness.add(seed);
+    }
+  }
+
   private boolean wantsRecheck(Saved saved) {
     return switch (saved.verdict().outcome()) {
       case PASS -> plan.samples(saved.verdict().seed());
@@ -245,12 +258,16 @@ public final class Run {
   }
 
   boolean mayWantRecheck(long seed) {
-    return unvouched > 0 || plan.samples(seed) || tally.firstOfItsKind(seed);
+    return unvouched > 0
+        || plan.samples(seed)
+        || tally.firstOfItsKind(seed)
+        || toWitness.contains(seed);
   }
 
   public boolean awaitsRecheck(Saved saved) {
-    return (isARecheckDue(saved) || saved.has(Saved.UNVOUCHED))
-        && !unverified.contains(saved.verdict().seed());
+    long seed = saved.verdict().seed();
+    return (isARecheckDue(saved) || saved.has(Saved.UNVOUCHED) || toWitness.contains(seed))
+        && !unverified.contains(seed);
   }
 
   private boolean isARecheckDue(Saved saved) {
@@ -295,7 +312,8 @@ public final class Run {
     if (hasFailure() && firstFailureAtMillis == 0) {
       firstFailureAtMillis = nowMillis;
     }
-    boolean hasRunAll = remaining() == 0 && rechecksDone == rechecksDue;
+    boolean hasRunAll =
+        remaining() == 0 && rechecksDone == rechecksDue && unverified.containsAll(toWitness);
     if (hasRunAll && openSeeds == 0 && contested.isEmpty() && !awaitsAWord(change)) {
       end(RunStatus.State.COMPLETE, null, nowMillis);
     } else if (plan.options().failFast()

@@ -74,10 +74,6 @@ public record Saved(
     return ByteBuffer.wrap(row).getInt(1);
   }
 
-  static boolean isRechecked(byte[] row) {
-    return (row[0] & RECHECKED) != 0;
-  }
-
   static boolean hasReruns(byte[] row) {
     return (row[0] & HAS_RERUNS) != 0;
   }

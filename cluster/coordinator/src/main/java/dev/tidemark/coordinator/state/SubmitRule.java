@@ -10,6 +10,7 @@ import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.RunOptions;
+import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.verdict.PlannedSeeds;
 import java.util.ArrayList;
@@ -279,8 +280,7 @@ final class SubmitRule {
     boolean stands =
         switch (run.state) {
           case COMPLETE ->
-              !run.awaitsAWord(change)
-                  && !Findings.areUndecided(change, run.plan.commit())
+              !Findings.areUndecided(change, run.plan.commit())
                   && !Findings.areUndecided(change, run.source().commit());
           case RUNNING, FAILED_FAST -> asked.failFast() || !had.failFast();
           case CANCELLED, ABANDONED, REFUSED -> false;
@@ -297,7 +297,15 @@ final class SubmitRule {
         && had.trials() == asked.trials()
         && Objects.equals(had.extraSeed(), asked.extraSeed())
         && had.failedSeedsFirst() == asked.failedSeedsFirst()
-        && had.recheck() >= asked.recheck();
+        && had.recheck() >= asked.recheck()
+        && !(run.state == RunStatus.State.COMPLETE && lacksAWord(run));
+  }
+
+  /** It may scan the run's verdicts. */
+  private boolean lacksAWord(Run run) {
+    return (run.awaitsAWord(change) && Vouching.mayFindALack(change, run))
+        || FailureRows.seedsToWitness(change, run.source())
+            .anyMatch(seed -> run.plan.seeds().indexOf(seed) >= 0);
   }
 
   private Run begin(String commit, Book book, long firstSeed) {
@@ -308,6 +316,9 @@ final class SubmitRule {
         Stream.of(
                 Stream.ofNullable(options.extraSeed()),
                 seedsThatLackAWord(book),
+                Sharing.runsOf(change, commit)
+                    .limit(1)
+                    .flatMap(any -> FailureRows.seedsToWitness(change, any.plan)),
                 askedSeeds(commit, book),
                 history.failedSeeds().stream().filter(seed -> options.failedSeedsFirst()),
                 Stream.concat(

@@ -113,6 +113,7 @@ final class VerdictRule {
     Saved after = (agrees ? before : saveBeside(before, verdict, execution)).marked(alarm);
     if (agrees && before.has(Saved.HAS_RERUNS)) {
       noteAgreement(seed, execution);
+      after = after.marked(contradictsARerun(verdict) ? Saved.ALARM : 0);
     }
     if (agrees) {
       after = after.without(Saved.COPIED);
@@ -120,8 +121,12 @@ final class VerdictRule {
     boolean elsewhere =
         execution.process() != before.process()
             && (execution.worker() != before.worker() || execution.alone());
+    boolean wasAskedFor = false;
     if (conclusive(verdict) && (elsewhere || !agrees) && !execution.locating()) {
       after = after.marked(Saved.RECHECKED);
+      for (Run run : concerned) {
+        wasAskedFor |= run.toWitness.remove(seed);
+      }
     }
     if (conclusive(verdict) && (agrees ? elsewhere : repeats && !execution.locating())) {
       vouching.noteWitness(before, execution.worker());
@@ -130,7 +135,7 @@ final class VerdictRule {
     if (!conclusive(verdict) && execution.confirmed()) {
       concerned.forEach(run -> run.giveUpRecheck(before, settings, command.nowMillis()));
     }
-    if (after.marks() != before.marks() || execution.confirmed()) {
+    if (after.marks() != before.marks() || execution.confirmed() || wasAskedFor) {
       write(before, after, concerned);
     }
     noteIfWrong(execution, verdict, after, concerned);
@@ -150,6 +155,15 @@ final class VerdictRule {
             rerun ->
                 rerun.verdict().agreesWith(verdict)
                     && (execution.alone() || !Objects.equals(rerun.onlyOn(), execution.worker())));
+  }
+
+  /** That rerun raised no alarm if only a distrusted machine had given the verdict. */
+  private boolean contradictsARerun(Verdict verdict) {
+    Set<Integer> doubted = TrustRule.everDistrusted(change);
+    return since010
+        && Reruns.load(change, book.number(), verdict.seed()).all().stream()
+            .filter(rerun -> rerun.onlyOn() == null || !doubted.contains(rerun.onlyOn()))
+            .anyMatch(rerun -> contradict(rerun.verdict(), verdict));
   }
 
   private Saved adopt(Echoed.Row row, List<Run> concerned) {
@@ -216,6 +230,13 @@ final class VerdictRule {
   /** The executions so far that failed, or are part of an alarm. */
   List<FailureIntake.Wrong> wrong() {
     return wrong;
+  }
+
+  /** For one of {@link #wrong}, before {@link #finish}. */
+  void askForAWitness(long seed) {
+    runs.forEach(run -> run.askForAWitness(seed));
+    runs.stream().filter(Run::running).forEach(changedRuns::add);
+    changedRows.add(requireNonNull(Saved.load(change, book.number(), seed)));
   }
 
   static boolean contradict(Verdict one, Verdict other) {

@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
@@ -53,6 +53,32 @@ final class Vouching {
   /** Whether the run's verdicts have yet to be looked through. */
   static boolean isDue(Rows rows, Plan run) {
     return !toRevisit(rows, run.commitNumber()).isEmpty();
+  }
+
+  /** Whether some of the run's passes lack a word, or will once they have been looked through. */
+  static boolean mayFindALack(Change change, Run run) {
+    Plan source = run.source();
+    List<Integer> machines = toRevisit(change, source.commitNumber());
+    if (machines.isEmpty()) {
+      return run.unvouched > 0;
+    }
+    Vouching vouching = new Vouching(change, source.commit(), source.commitNumber());
+    vouching.distrusted.addAll(machines);
+    AtomicBoolean found = new AtomicBoolean(run.unvouched > 0);
+    AtomicInteger read = new AtomicInteger();
+    run.plan
+        .seeds()
+        .scanRows(
+            change,
+            source.commitNumber(),
+            0,
+            (seed, row) -> {
+              if (read.incrementAndGet() > ROWS_AT_ONCE || vouching.isToBeMarked(seed, row)) {
+                found.set(true);
+              }
+              return !found.get();
+            });
+    return found.get();
   }
 
   /** The machines whose word has yet to be taken off the commit's passes. */
@@ -177,10 +203,8 @@ final class Vouching {
             change.putJson(Key.revisitOf(number), new Progress(machines, Key.lastNumber(key)));
             return false;
           }
-          if (distrusted.contains(Saved.workerOf(row)) || Saved.hasReruns(row)) {
-            Optional.of(Saved.decode(Key.lastNumber(key), row))
-                .filter(saved -> !saved.has(Saved.UNVOUCHED) && !isVouched(saved))
-                .ifPresent(lacking::add);
+          if (isToBeMarked(Key.lastNumber(key), row)) {
+            lacking.add(Saved.decode(Key.lastNumber(key), row));
           }
           return true;
         });
@@ -194,5 +218,13 @@ final class Vouching {
       }
     }
     return lacking;
+  }
+
+  private boolean isToBeMarked(long seed, byte[] row) {
+    if (!distrusted.contains(Saved.workerOf(row)) && !Saved.hasReruns(row)) {
+      return false;
+    }
+    Saved saved = Saved.decode(seed, row);
+    return !saved.has(Saved.UNVOUCHED) && !isVouched(saved);
   }
 }

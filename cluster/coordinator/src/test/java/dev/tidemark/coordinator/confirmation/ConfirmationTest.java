@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -165,5 +166,16 @@ class ConfirmationTest {
     }
 
     assertThat(new Confirmation(words, witnesses, Set.of()).state()).isEqualTo(expected);
+  }
+
+  @Test
+  void aMachineIsNotItsOwnWitness_thoughTheKindIsConfirmed() {
+    Word first = Word.of(SICK, 1, true, FAIL, null);
+    Word again = Word.of(SICK, 2, false, FAIL, null);
+
+    Confirmation known = new Confirmation(List.of(first, again), 2, Set.of(first.claim()));
+
+    assertThat(known.believes(again)).isTrue();
+    assertThat(known.beside(again)).isEmpty();
   }
 }

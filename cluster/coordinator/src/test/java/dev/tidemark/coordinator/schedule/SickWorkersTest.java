@@ -217,6 +217,19 @@ class SickWorkersTest {
   }
 
   @Test
+  void tenFlakyWorkersWithCleanRecordsAreBelieved() {
+    for (Model worker : fleet.add(10, 2, 50)) {
+      worker.verdict =
+          seed -> seed == 99 ? endsAs(Ending.Kind.STOPPED).apply(seed) : Stubs.pass(seed);
+    }
+    fleet.add(1, 1, 2_000);
+
+    assertThat(fleet.finish(fleet.submit("a", 400)).inconclusive())
+        .as("expected to fail: ten-flaky-workers-are-believed")
+        .isOne();
+  }
+
+  @Test
   void aRunEndsWithNothingSavedIfTheSecondWitnessStaysAway() {
     fleet.add(1, 2, 50).get(0).verdict = DISK_ERROR;
     fleet.add(1, 2, 500).get(0).alive = false;

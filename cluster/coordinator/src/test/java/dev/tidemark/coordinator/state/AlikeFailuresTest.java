@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.coordinator.Stubs;
+import dev.tidemark.coordinator.schedule.Ruling;
 import dev.tidemark.protocol.message.Obstacles;
 import dev.tidemark.protocol.message.Provenance;
 import dev.tidemark.protocol.message.RunOptions;
@@ -346,15 +347,6 @@ class AlikeFailuresTest {
   }
 
   @Test
-  void aFailureThatNeededNoWitnessCarriesItsKindToNoFurtherCommit() {
-    RunStatus run = cluster.submit("aXa", RunOptions.of(2, 3L, 0));
-    cluster.execute(run.commitId(), 4);
-    cluster.save(run.commitId(), trial("Xaa", 3), readsOf(3), "sick");
-
-    assertThat(gated("aab", OTHER_SEEDS).outcome()).isEqualTo(Result.PASS);
-  }
-
-  @Test
   void aPageOfFailuresOnlyCountsThePassesOfDrawnSeeds() {
     RunStatus run = gated("aXa", RunOptions.of(10, 0L, 0).withExtraSeed(20));
 
@@ -373,11 +365,12 @@ class AlikeFailuresTest {
   }
 
   @Test
-  void aSecondBugOfOneKindCounts_thoughItsFailureNeededNoWitness() {
+  void aSecondBugOfOneKindCounts_thoughItsFailureWasSavedOnOneWord() {
     RunStatus earlier = gated("aab", THREE);
     RunStatus nightly = large("aXb", RunOptions.of(2, 4L, 0));
     cluster.execute(nightly.commitId(), 4);
     cluster.save(nightly.commitId(), trial("Xaa", 5), reads("entry-0", "entry-2"), "one");
+    cluster.save(nightly.commitId(), trial("Xaa", 5), reads("entry-0", "entry-2"), "two");
 
     assertThat(cluster.now(earlier).outcome()).isEqualTo(Result.FAIL);
     assertThat(cluster.submit("baa", THREE).extraSeeds()).containsExactly("4", "5");
@@ -391,15 +384,122 @@ class AlikeFailuresTest {
     assertThat(gated("bXa", THREE).outcome()).isEqualTo(Result.FAIL);
   }
 
-  @Test
-  void aSecondBugOfOneKindThatReadLessDoesNotReachAnEarlierCommit() {
-    RunStatus earlier = gated("aab", THREE);
+  /** Seed 4 fails with a witness, and then seed 5 on one machine's word, having read less. */
+  private RunStatus nightlyWithASecondFailure(String machine) {
     RunStatus nightly = large("aXb", RunOptions.of(2, 4L, 0));
     cluster.execute(nightly.commitId(), 4);
-    cluster.save(nightly.commitId(), trial("Xaa", 5), readsOf(5), "one");
+    cluster.save(nightly.commitId(), trial("Xaa", 5), readsOf(5), machine);
+    return nightly;
+  }
 
-    assertThat(cluster.now(earlier).outcome())
-        .as("expected to fail: second-bug-of-one-kind-has-no-row")
-        .isEqualTo(Result.PASS);
+  @Test
+  void aSecondBugOfOneKindThatReadLessGetsAWitness_andReachesAnEarlierCommit() {
+    RunStatus earlier = gated("aab", THREE);
+    RunStatus nightly = nightlyWithASecondFailure("one");
+    RunStatus held = cluster.now(earlier);
+    assertThat(held.outcome()).isEqualTo(Result.INCONCLUSIVE);
+    assertThat(cluster.seedsLeft(cluster.state.queries.run(nightly.run()))).containsExactly(5L);
+
+    cluster.save(nightly.commitId(), trial("Xaa", 5), reads("entry-0", "entry-1"), "two");
+
+    assertThat(cluster.now(nightly).ended()).isTrue();
+    assertThat(cluster.now(earlier).outcome()).isEqualTo(Result.FAIL);
+    assertThat(cluster.now(earlier).revision()).isGreaterThan(held.revision());
+  }
+
+  @Test
+  void theNextRunGetsThatWitnessAfterACancel() {
+    RunStatus earlier = gated("aab", THREE);
+    RunStatus nightly = nightlyWithASecondFailure("one");
+    cluster.state.apply(
+        new Command.Stop(nightly.run(), RunStatus.State.CANCELLED, "Cancelled", 2_000));
+    assertThat(cluster.now(earlier).reason()).contains("waits for a witness");
+
+    RunStatus again = large("aXb", THREE);
+
+    assertThat(cluster.seedsLeft(cluster.state.queries.run(again.run()))).contains(5L);
+    cluster.save(nightly.commitId(), trial("Xaa", 5), readsOf(5), "two");
+    assertThat(cluster.now(earlier).outcome()).isEqualTo(Result.FAIL);
+  }
+
+  @Test
+  void aSickMachinesSecondFailureFailsNoOtherCommit() {
+    RunStatus earlier = gated("aab", THREE);
+    RunStatus nightly = nightlyWithASecondFailure("sick");
+
+    cluster.execute(nightly.commitId(), 5);
+    assertThat(cluster.now(earlier).reason()).contains("Determinism alarm");
+
+    cluster.state.apply(new Command.ChangeTrust(Trust.Change.distrusting("sick"), true, 0));
+    assertThat(cluster.now(earlier).outcome()).isEqualTo(Result.PASS);
+  }
+
+  @Test
+  void aFailureThatReachesNoFurtherCommitNeedsNoWitness() {
+    RunStatus nightly = large("Xab", RunOptions.of(2, 3L, 0));
+    cluster.execute(nightly.commitId(), 3);
+
+    cluster.save(nightly.commitId(), trial("Xab", 4), readsOf(4), "one");
+
+    assertThat(cluster.now(nightly).ended()).isTrue();
+  }
+
+  @Test
+  void aSecondBugCountsThoughTheFirstHasManyRows() {
+    RunStatus earlier = gated("aab", THREE);
+    RunStatus nightly = large("aXb", RunOptions.of(7, 10L, 0));
+    for (long seed = 10; seed <= 16; seed++) {
+      Reads read = reads(seed == 16 ? "entry-0" : "entry-1", "of-" + seed);
+      cluster.save(nightly.commitId(), trial("Xaa", seed), read, "one");
+      cluster.save(nightly.commitId(), trial("Xaa", seed), read, "two");
+    }
+
+    assertThat(cluster.now(earlier).outcome()).isEqualTo(Result.FAIL);
+  }
+
+  @Test
+  void aFailureThatACancelLeftUnconfirmedIsADoubtAtAnotherSize_thoughItsLikeIsSaved() {
+    RunStatus gate = gated("Xaa", THREE);
+    RunStatus nightly = large("Xaa", THREE);
+    cluster.execute(nightly.commitId(), 0);
+    cluster.withhold(nightly.commitId(), trial("Xaa", 1), "one");
+    cluster.state.apply(
+        new Command.Stop(nightly.run(), RunStatus.State.CANCELLED, "Cancelled", 2_000));
+
+    assertThat(cluster.now(gate).obstacles().doubt())
+        .as("expected to fail: cancelled-failure-bars-known")
+        .contains("waits for a witness");
+
+    large("Xaa", RunOptions.of(1, 0L, 0));
+    assertThat(cluster.work()).isOne();
+    assertThat(cluster.now(gate).obstacles().doubt()).isNull();
+  }
+
+  /** As when the commit has its confirmed failure from a lender. */
+  @Test
+  void evenACommitsFirstFailureFailsNoOtherOnOneMachinesWord() {
+    RunStatus earlier = gated("aab", THREE);
+    RunStatus nightly = large("aXb", THREE);
+
+    cluster.save(nightly.commitId(), trial("Xaa", 1), readsOf(1), "sick");
+
+    assertThat(cluster.now(earlier).outcome()).isEqualTo(Result.INCONCLUSIVE);
+  }
+
+  @Test
+  void aMachineThatRechecksItselfIsNoWitness_soTheNextRunAsksAgain() {
+    RunStatus earlier = gated("aab", THREE);
+    RunStatus nightly = nightlyWithASecondFailure("one");
+    var alone = new Ruling.Save(false, true, false);
+    cluster.state.save(nightly.commitId(), trial("Xaa", 5), "one".hashCode(), 77, alone);
+    assertThat(cluster.now(nightly).ended()).isTrue();
+    assertThat(cluster.now(earlier).reason()).contains("waits for a witness");
+
+    RunStatus again = large("aXb", RunOptions.of(2, 4L, 0));
+    assertThat(again.ended()).isFalse();
+    cluster.save(nightly.commitId(), trial("Xaa", 5), readsOf(5), "two");
+
+    assertThat(cluster.now(again).ended()).isTrue();
+    assertThat(cluster.now(earlier).outcome()).isEqualTo(Result.FAIL);
   }
 }

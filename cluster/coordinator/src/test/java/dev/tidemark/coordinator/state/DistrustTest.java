@@ -43,7 +43,8 @@ class DistrustTest {
   }
 
   private void distrust(String machine) {
-    cluster.state.apply(new Command.ChangeTrust(Trust.Change.distrusting(machine), false, 0));
+    boolean isKnown = cluster.state.queries.mayHaveAResultFrom(machine);
+    cluster.state.apply(new Command.ChangeTrust(Trust.Change.distrusting(machine), isKnown, 0));
   }
 
   @Test
@@ -100,6 +101,38 @@ class DistrustTest {
   }
 
   @Test
+  void twoTrustedMachinesThatDisagreeRaiseAnAlarm_thoughOneRepeatsTheDistrustedOne() {
+    RunOptions one = RunOptions.of(1, 0L, 0);
+    RunStatus run = cluster.submit("aaa", one);
+    pass(run, 0, "sick");
+    distrust("sick");
+    RunStatus again = cluster.submit("aaa", one);
+    cluster.now(run);
+
+    cluster.save(run.commitId(), Stubs.pass(0, "other"), ReuseFixture.readsOf(0), "second");
+    pass(run, 0, "third");
+
+    assertThat(cluster.now(again).outcome()).isEqualTo(Result.INCONCLUSIVE);
+    assertThat(cluster.now(again).reason()).contains("Determinism alarm");
+    distrust("second");
+    assertThat(cluster.now(again).outcome()).isEqualTo(Result.PASS);
+  }
+
+  @Test
+  void aRunThatLacksNoWordAnswersItsSubmit_thoughNobodyHasLookedYet() {
+    RunStatus run = cluster.submit("aaa", THREE);
+    pass(run, 0, "sick");
+    pass(run, 0, "one");
+    cluster.work();
+
+    distrust("sick");
+
+    RunStatus again = cluster.submit("aaa", THREE);
+    assertThat(again.run()).isEqualTo(run.run());
+    assertThat(again.outcome()).isEqualTo(Result.PASS);
+  }
+
+  @Test
   void aPassThatAFailureDisputesIsNotSavedAfterACancel() {
     RunStatus run = cluster.submit("Xaa", THREE);
     cluster.withhold(run.commitId(), ReuseFixture.trial("Xaa", 0), "one");
@@ -150,14 +183,31 @@ class DistrustTest {
   }
 
   @Test
-  void aMachineThatHasBeenOffSinceTheUpgradeIsUnknown(@TempDir Path folder) throws IOException {
+  void aMachineThatHasBeenOffSinceTheUpgradeIsFoundByItsVerdicts(@TempDir Path folder)
+      throws IOException {
     cluster.close();
     cluster = new ReuseFixture(folder, ClusterVersion.V0_9);
-    pass(cluster.submit("aaa", THREE), 0, "off");
+    RunStatus run = cluster.submit("aaa", THREE);
+    pass(run, 0, "off");
+    cluster.work();
+    cluster.submit("baa", THREE);
+    cluster.work();
     cluster.state.apply(new Command.Raise(ClusterVersion.V0_10));
 
-    assertThatThrownBy(() -> distrust("off"))
-        .as("expected to fail: machine-from-before-the-upgrade-is-unknown")
-        .hasMessageContaining("no record");
+    assertThatThrownBy(() -> distrust("misspelt")).hasMessageContaining("no record");
+    distrust("off");
+
+    assertThat(cluster.now(run).reason()).contains("leaves 1 of its passes");
+  }
+
+  @Test
+  void aSearchThatStopsAtItsBoundRulesOutNoMachine(@TempDir Path folder) throws IOException {
+    cluster.close();
+    cluster = new ReuseFixture(folder, ClusterVersion.V0_9);
+    cluster.submit("aaa", THREE);
+    cluster.work();
+
+    assertThat(new EarlierMachines(cluster.state.rows(), 3).mayInclude("off")).isFalse();
+    assertThat(new EarlierMachines(cluster.state.rows(), 2).mayInclude("off")).isTrue();
   }
 }

@@ -118,8 +118,7 @@ final class DrawnHistory {
     var execution = new FailureModel.Execution(testedBy(source), seed, sick());
     if (random.nextBoolean()) {
       cluster.save(source.commit(), Stubs.pass(seed, "sick"), ReuseFixture.readsOf(seed), sick());
-      model.alarms.add(execution);
-      model.passes.add(execution);
+      model.oddPasses.add(execution);
     } else {
       cluster.withhold(source.commit(), ReuseFixture.trial("XXX", seed), sick());
       model.unconfirmed.add(execution);

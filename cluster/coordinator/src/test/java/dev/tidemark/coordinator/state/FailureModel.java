@@ -29,10 +29,14 @@ final class FailureModel {
 
   final List<Execution> failures = new ArrayList<>();
   final List<Execution> unconfirmed = new ArrayList<>();
-  final List<Execution> alarms = new ArrayList<>();
+
+  /** Passes with another trace than the true one. */
+  final List<Execution> oddPasses = new ArrayList<>();
+
   final List<Execution> passes = new ArrayList<>();
   final Set<String> submittedWithHosts = new HashSet<>();
   private final Set<TrialId> executed = new HashSet<>();
+  private final Set<String> expired = new HashSet<>();
   private final Set<String> distrusted = new HashSet<>();
 
   /** The machine gave the seed's true result, and it is believed. */
@@ -49,13 +53,13 @@ final class FailureModel {
   void distrust(String machine) {
     distrusted.add(machine);
     unconfirmed.removeIf(each -> each.machine.equals(machine));
-    alarms.removeIf(each -> each.machine.equals(machine));
   }
 
   /** Returns the commit's failures. */
   List<Execution> expire(String commit) {
     List<Execution> gone = failures.stream().filter(each -> each.of.commit.equals(commit)).toList();
-    Stream.of(failures, unconfirmed, alarms)
+    expired.add(commit);
+    Stream.of(failures, unconfirmed)
         .forEach(all -> all.removeIf(each -> each.of.commit.equals(commit)));
     return gone;
   }
@@ -77,17 +81,31 @@ final class FailureModel {
       return Set.of(Result.FAIL);
     }
     if (!run.everySeedPassed()
-        || seedsOf(run).anyMatch(seed -> passesOf(tested, seed).allMatch(this::isDistrusted))
+        || seedsOf(run).anyMatch(seed -> among(passes, tested, seed).allMatch(this::isDistrusted))
         || ofItsBuild.stream().anyMatch(Run::isSpoilt)
         || unconfirmed.stream()
             .anyMatch(each -> each.wouldGoSoWith(tested) && !isDecidedBy(run, tested, each))
-        || alarms.stream().anyMatch(each -> each.isAlike(tested, 2))) {
+        || mayBeAlarms().filter(this::isSurelyAnAlarm).anyMatch(each -> each.isAlike(tested, 2))) {
       return Set.of(Result.INCONCLUSIVE);
     }
     boolean isOpen =
-        alarms.stream().anyMatch(each -> each.wouldGoSoWith(tested))
+        mayBeAlarms().anyMatch(each -> each.wouldGoSoWith(tested))
             || seedsOf(run).anyMatch(seed -> mayLackAWord(run, tested, seed));
     return isOpen ? Set.of(Result.PASS, Result.INCONCLUSIVE) : Set.of(Result.PASS);
+  }
+
+  /** An alarm takes two executions that are trusted. */
+  private Stream<Execution> mayBeAlarms() {
+    return oddPasses.stream()
+        .filter(odd -> !isDistrusted(odd) && !expired.contains(odd.of.commit))
+        .filter(odd -> !among(passes, odd.of, odd.seed).allMatch(this::isDistrusted));
+  }
+
+  /** Otherwise the commit may have only a distrusted machine's pass, of its own or lent. */
+  private boolean isSurelyAnAlarm(Execution odd) {
+    List<Execution> others = among(passes, odd.of, odd.seed).toList();
+    return others.stream().noneMatch(this::isDistrusted)
+        || others.stream().anyMatch(each -> each.of.equals(odd.of) && !isDistrusted(each));
   }
 
   /** Its submit tells them, or else its first verdict. */
@@ -98,7 +116,7 @@ final class FailureModel {
 
   private boolean mayLackAWord(Run run, Tested tested, long seed) {
     return passesOf(tested, seed).anyMatch(this::isDistrusted)
-        && passesOf(tested, seed)
+        && among(passes, tested, seed)
             .noneMatch(each -> each.of.commit.equals(run.source().commit()) && !isDistrusted(each));
   }
 
@@ -107,7 +125,11 @@ final class FailureModel {
   }
 
   private Stream<Execution> passesOf(Tested tested, long seed) {
-    return passes.stream()
+    return Stream.concat(among(passes, tested, seed), among(oddPasses, tested, seed));
+  }
+
+  private static Stream<Execution> among(List<Execution> some, Tested tested, long seed) {
+    return some.stream()
         .filter(
             each ->
                 each.seed == seed

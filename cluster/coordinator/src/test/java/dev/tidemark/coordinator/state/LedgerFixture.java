@@ -7,6 +7,7 @@ import dev.tidemark.coordinator.store.Change;
 import dev.tidemark.coordinator.store.Database;
 import dev.tidemark.coordinator.store.Documents;
 import dev.tidemark.coordinator.store.Key;
+import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.coordinator.store.Store;
 import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.message.ApiException;
@@ -155,6 +156,10 @@ public final class LedgerFixture implements AutoCloseable {
 
   RunStatus submit(Submission submission) {
     return status(apply(new Command.Submit(submission, queries.counters().epoch(), 1_000)).run());
+  }
+
+  Rows rows() {
+    return database;
   }
 
   int rowsUnder(byte[] prefix) {

@@ -51,7 +51,9 @@ class ReuseHistoriesTest {
             .filter(run -> random.nextInt(oneIn) == 0)
             .forEach(this::check);
       }
-      while (history.workOnASeed() || !cluster.state.queries.activeRuns().isEmpty()) {
+      while (history.workOnASeed()
+          || cluster.review()
+          || !cluster.state.queries.activeRuns().isEmpty()) {
         // Every run comes to an end.
       }
       history.runs.keySet().forEach(this::check);
