@@ -9,4 +9,6 @@ Status: fixed in 0.10.0.
 **Fix.** [Windows that overlap are totalled by slices](../query-slices-and-keys.md): 0.17 CPU-seconds for 64. A spec's queries stop after a billion rows and a thousand more for each event, and the trial is then inconclusive and names the cure.
 Their reruns have no limit, since they cost what the first run did, and one that stopped would turn an excused difference into a failure.
 
-**Tests.** `LargeTablesTest.theWorkOfWindowsThatOverlapGrowsWithTheRowsAndTheResults` and `slicesChangeNoRow`. `TogetherTest` shows that a query stops at a limit. No test reaches the limit of a trial, which takes about a minute.
+**Tests.** `LargeTablesTest.theWorkOfWindowsThatOverlapGrowsWithTheRowsAndTheResults` and `slicesChangeNoRow`. `TogetherTest` shows that a query stops at a limit. No test reaches the limit of a trial, which takes minutes. A trial of 100,000 events with a self-join of three billion pairs did, and was inconclusive.
+
+**Left.** If such a join has no key at all, aiming makes all its pairs first, and fills the heap or does not end.
