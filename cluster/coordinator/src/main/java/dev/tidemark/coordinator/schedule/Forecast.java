@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.coordinator.state.Plan;
 import dev.tidemark.protocol.message.Standing;
+import dev.tidemark.verdict.Shortcuts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -53,7 +54,7 @@ final class Forecast {
               double ageMillis = hold.runningMillis() - (cold ? queue.startMillis() : 0);
               runningByRun
                   .computeIfAbsent(queue, any -> new ArrayList<>())
-                  .add(new Spread.Running(ageMillis, queue.pace.expectedMillis(trial.seed())));
+                  .add(new Spread.Running(ageMillis, !Shortcuts.takenBy(trial.seed())));
             }
           }
         });

@@ -57,7 +57,7 @@ final class Pace {
     long seed = result.verdict().seed();
     long wallMillis = result.wallMillis();
     if (!timedIfFirst(worker, result, slotMillis, isAside)) {
-      spread.add((double) wallMillis, all.count == 0 ? (double) wallMillis : expectedMillis(seed));
+      spread.add(wallMillis, !Shortcuts.takenBy(seed));
       (Shortcuts.takenBy(seed) ? settledCheap : settledCostly).add(wallMillis);
     }
     if (!isWorkersFirst) {

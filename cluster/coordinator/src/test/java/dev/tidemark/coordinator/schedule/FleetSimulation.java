@@ -105,7 +105,10 @@ final class FleetSimulation implements AutoCloseable {
     boolean alive = true;
     int executions;
     int cleanExecutions;
-    int droppedUnderWay;
+
+    /** The trials that it dropped after they had begun. */
+    final List<TrialId> droppedUnderWay = new ArrayList<>();
+
     CompletableFuture<Lease> poll = CompletableFuture.completedFuture(Lease.of(List.of()));
 
     Model(WorkerInfo info, long trialMillis) {
@@ -142,9 +145,11 @@ final class FleetSimulation implements AutoCloseable {
 
     void drop(List<TrialId> unwanted) {
       waiting.removeIf(trial -> unwanted.contains(trial.id()));
-      droppedUnderWay += endsAtMillis.size();
+      endsAtMillis.keySet().stream()
+          .map(Lease.Trial::id)
+          .filter(unwanted::contains)
+          .forEach(droppedUnderWay::add);
       endsAtMillis.keySet().removeIf(trial -> unwanted.contains(trial.id()));
-      droppedUnderWay -= endsAtMillis.size();
     }
 
     Heartbeat heartbeat(long nowMillis) {

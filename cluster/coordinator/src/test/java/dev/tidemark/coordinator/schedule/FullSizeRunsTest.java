@@ -105,7 +105,7 @@ class FullSizeRunsTest {
 
     fleet.runFor(240_000);
 
-    assertThat(fleet.workers).allMatch(worker -> worker.droppedUnderWay == 0);
+    assertThat(fleet.workers).allMatch(worker -> worker.droppedUnderWay.isEmpty());
   }
 
   @Test

@@ -8,10 +8,13 @@ import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.Plan;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.TrialId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -115,16 +118,33 @@ class UnderLoadTest {
     RunStatus slow = fleet.submit("slow", 400);
     fleet.runFor(1_000);
     RunStatus other = fleet.submit("other", 400);
+    Map<String, List<Long>> dropTimesByCommit = new HashMap<>();
 
-    for (int second = 0; second < 60; second++) {
-      fleet.runFor(1_000);
-      assertThat(fleet.scheduler.standing(Plan.numberOf(slow.run())).orElseThrow().waitsFor())
-          .satisfies(words -> assertThat(String.valueOf(words)).doesNotContain("few cores"));
+    while (!fleet.state.status(slow.run()).ended() || !fleet.state.status(other.run()).ended()) {
+      assertThat(fleet.nowMillis).isLessThan(800 * 16_000 / 64 * 5 / 4);
+      fleet.runFor(50);
+      for (RunStatus run : List.of(slow, other)) {
+        fleet
+            .scheduler
+            .standing(Plan.numberOf(run.run()))
+            .ifPresent(
+                shown -> assertThat(String.valueOf(shown.waitsFor())).doesNotContain("few cores"));
+      }
+      for (FleetSimulation.Model worker : fleet.workers) {
+        for (TrialId dropped : worker.droppedUnderWay) {
+          dropTimesByCommit
+              .computeIfAbsent(dropped.commit(), any -> new ArrayList<>())
+              .add(fleet.nowMillis);
+        }
+        worker.droppedUnderWay.clear();
+      }
     }
+
     assertThat(fleet.finish(slow).passed() + fleet.finish(other).passed()).isEqualTo(800);
-    assertThat(fleet.workers.stream().mapToInt(worker -> worker.droppedUnderWay).sum())
-        .as("both runs have long steps, and each fills the 64 slots at most once")
-        .isLessThanOrEqualTo(2 * 64);
+    for (List<Long> times : dropTimesByCommit.values()) {
+      assertThat(times).as("a run fills the 64 slots at most once").hasSizeLessThanOrEqualTo(64);
+      assertThat(times.get(times.size() - 1) - times.get(0)).isLessThanOrEqualTo(1_000);
+    }
     assertThat(fleet.nowMillis).isLessThan(800 * 16_000 / 64 * 5 / 4);
   }
 
