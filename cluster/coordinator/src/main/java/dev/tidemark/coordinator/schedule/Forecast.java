@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.coordinator.state.Plan;
+import dev.tidemark.protocol.message.Heartbeat;
 import dev.tidemark.protocol.message.Standing;
 import dev.tidemark.verdict.Shortcuts;
 import java.util.ArrayList;
@@ -46,18 +47,19 @@ final class Forecast {
   }
 
   private void noteRunning(WorkerState agent, ActiveRuns active) {
-    agent.holds.forEach(
-        (trial, hold) -> {
-          for (RunQueue queue : active.of(trial.commit())) {
-            if (queue.pace.timedTrials() > 0 && queue.needed.needs(trial.seed())) {
-              boolean cold = hold.clean || !queue.roster.proven(agent);
-              double ageMillis = hold.runningMillis() - (cold ? queue.startMillis() : 0);
-              runningByRun
-                  .computeIfAbsent(queue, any -> new ArrayList<>())
-                  .add(new Spread.Running(ageMillis, !Shortcuts.takenBy(trial.seed())));
-            }
-          }
-        });
+    for (Heartbeat.Running trial : agent.running) {
+      long seed = trial.id().seed();
+      WorkerState.Hold hold = agent.holds.get(trial.id());
+      for (RunQueue queue : active.of(trial.id().commit())) {
+        if (hold != null && queue.pace.timedTrials() > 0 && queue.needed.needs(seed)) {
+          boolean cold = hold.clean || !queue.roster.proven(agent);
+          double ageMillis = hold.runningMillis() - (cold ? queue.startMillis() : 0);
+          runningByRun
+              .computeIfAbsent(queue, any -> new ArrayList<>())
+              .add(new Spread.Running(ageMillis, !Shortcuts.takenBy(seed)));
+        }
+      }
+    }
   }
 
   @Nullable Standing of(RunQueue queue) {
