@@ -4,6 +4,7 @@ package dev.tidemark.coordinator.schedule;
  * The first run of a burst takes an idle fleet, moments before the other teams' runs come. Its
  * workers would pay for their new runners, end one trial each, and pay again for another team's. So
  * those that are due to another team let their trials go while their runners are still starting.
+ * Each does so once for a run, in case it is then given the same run again.
  */
 final class FalseStarts {
   private FalseStarts() {}
@@ -24,8 +25,10 @@ final class FalseStarts {
                     hold.getKey().commit().equals(queue.plan.commit())
                         && nowMillis - hold.getValue().sinceMillis < queue.startMillis());
     if (hasJustBegun
+        && agent.calledOffRun != queue.plan.number()
         && queue.servingWorkers > WorkerShare.FEWEST_WORKERS
         && isDueToAnotherTeam(agent, active.divisionOf(queue), queue.line, nowMillis)) {
+      agent.calledOffRun = queue.plan.number();
       agent.toDrop.addAll(agent.holds.keySet());
       active.letGo(agent, trial -> true);
       active.divisionOf(queue).releases(agent);
@@ -40,6 +43,7 @@ final class FalseStarts {
         .filter(line -> !line.equals(own))
         .stream()
         .flatMap(line -> line.shortestFirst.stream())
-        .anyMatch(other -> other.isHungry() && other.admits(agent, nowMillis));
+        .filter(other -> other.isHungry() && other.admits(agent, nowMillis))
+        .anyMatch(other -> !other.isTimed() || other.width.admits(agent));
   }
 }

@@ -94,6 +94,9 @@ final class WorkerState {
   /** The run that its runners are warm for, or are starting on. */
   @Nullable RunQueue serving;
 
+  /** The number of the last run whose {@link FalseStarts false start} it has dropped. */
+  long calledOffRun = -1;
+
   /** Of its last result. */
   String lastCommit = "";
 

@@ -99,6 +99,23 @@ class FullSizeRunsTest {
   }
 
   @Test
+  void noTrialIsDroppedForATeamThatHasNoUseForItsSlot() {
+    RunStatus narrow = submit("a", 2_000, 10_000);
+    while (fleet.state.status(narrow.run()).saved() < 1_500) {
+      fleet.runFor(1_000);
+    }
+    fleet.add(SLOTS / 4, 4, 10_000).forEach(worker -> worker.startMillis = 20_000);
+    RunStatus untimed = submit("b", 100_000, 10_000);
+    fleet.runFor(100);
+    fleet.add(SLOTS / 2, 4, 10_000).forEach(worker -> worker.startMillis = 20_000);
+
+    fleet.runFor(40_000);
+
+    assertThat(cores(untimed)).isPositive();
+    assertThat(fleet.workers).allMatch(worker -> worker.droppedUnderWay.size() <= 4);
+  }
+
+  @Test
   void aSlowSeedOnASoundWorkerTakesNoBusyCore() {
     fleet.workers.forEach(worker -> worker.factorOfSeed = seed -> seed % 100 == 7 ? 6 : 1);
     submit("a", 3_000, 10_000);
