@@ -44,7 +44,22 @@ Two changes in the worker were not timed, since stubs do not warm up. It no long
 - **A turn of ten trials,** for long trials delay a move. It took the p95 of `TrafficTest` from 1.18 to 1.21.
 - **Idle cores that wait** unless they would get three starts' worth gained 0.2 points. They now wait only if joining could not make the run end sooner.
 - **Only three workers for an untimed run.** A small run then took 30 s where `ChangeOfCommitTest` allows 24.
+- **False starts first had no bound.** A worker that was due to a team with no use for it got the same run again, and dropped it in a loop. No test showed that, and I had landed it. A day that seemed to lose only 16% did, since dropped trials count as work. Each worker now drops a run once.
 - I expected runners to be replaced for their age or their memory. No rule does the first, and the small clusters showed none of the second.
+
+## What it costs
+
+These are one seed each, and I did not tune on them.
+
+| | Before | Now |
+|---|---|---|
+| `traffic day 1 40 11000 30 12.5 steady`, of cheap commits: time lost | 32.4% | 25.9% |
+| Its p95 on the mean share; over the ideal | 2.12; 2.43 | **2.44; 3.92** |
+| Its median over the ideal | 1.35 | 1.31 |
+| `traffic burst 1 40 50000 27000 1.8 steady`, without that bound on false starts: p95 | 1.065 | 1.054 |
+| Its small runs beyond their own work: the median, the worst | 88, 128 s | 71, **233 s** |
+
+The first commits of a team's queue end later, since the next ones run beside them. A small run's starts may now cost at most 5 s of the whole fleet, which slows the largest of them.
 
 ## What stands in the way
 
