@@ -33,7 +33,7 @@ Now a notice leaves out the old row unless it has changed, equal texts are parse
 | 2 million, seed 101, as a runner's first trial | 129 + 120 | | | **73 + 54** |
 | 2 million, seed 102 | 71 + 58 | | | **47 + 49** |
 
-Both digests stayed the same in all but the full-size seed 101. The last column also has the oracle's gains of the same hour, so the gain by itself in seed 102 is about that of the second row. The sleep was not timed apart from the cheaper rows. For a single row it loses, so it is for batches only.
+`unconditional-upsert` still fails 8 and 17 of those 120 seeds. Both digests stayed the same in all but the full-size seed 101. The last column's build also had some changes to the oracle and to state, so only the first two rows show this work by itself. The sleep was not timed apart from the cheaper rows. For a single row it loses, so it is for batches only.
 
 ## What stands in the way
 

@@ -24,7 +24,10 @@ Profiles of J, Q, L, A and P showed no large cost in the simulator, the network 
 | Reading ahead, for state and for parcels | 1 to 4%, which is memory that the operator would otherwise wait for |
 | Writing an input's times as text | 4% of Q, since mended |
 | Making a copy's instance, and Avro's test of which values to share | 1 to 3%, of which the copier is now compiled |
-| The sandbox's counters of depth | 1 to 1.5% |
+| The sandbox's counters of depth | 1 to 3% |
 | `TimerTimes.keep`, `KeyNumbers` | About 1% each |
 
 No other method of theirs had 0.6%, so nothing was changed there. The database's side had 29% of P: see [its round trips](postgres-round-trips.md).
+
+**Tried, and dropped: no counter of depth in a method that calls no other.** We took such a method to be part of no recursion. But it is how a deep stack of the JDK's is noticed, and `LibraryRecursionTest` failed.
+It gained nothing that a profile showed either: in `velocity` at half size the counters had 3.3% before and 3.8% after, mostly in an Avro constructor and a lambda, which do make calls.
