@@ -296,6 +296,17 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 ## Decisions and checks of 0.10.0
 
+- [What the oracle pays beside a model and its stages](calls-into-models.md)
+- [Cheaper copies of state, and why they are not lazy](cheaper-copies-of-state.md)
+- [A lost history is played on a copy of the model](lost-histories-on-a-copy.md)
+- [PostgreSQL's round trips](postgres-round-trips.md)
+- [A query by slices and by keys](query-slices-and-keys.md)
+- [The size of an execution that Tidemark adds](sizes-of-added-executions.md)
+- [Keys, timers and snapshots of jobs that we had not tuned to](state-of-untuned-jobs.md)
+- [The shop's five jobs, beside 0.9.0](the-five-beside-0.9.0.md)
+- [The shop's five jobs, on separate machines](the-shop-on-separate-machines.md)
+- [Jobs to time that nobody had tuned](the-shops-jobs.md)
+- [Unseen jobs at the gate's size, on 0.9.0](unseen-jobs-on-0.9.0.md)
 - [What the fixes of 0.10.0 broke, and how that was found](what-the-fixes-of-0.10.0-broke.md)
 - [What the fixes of 0.10.0 cost a trial](what-the-fixes-of-0.10.0-cost.md)
 - [A member that was declared gone, and was only away](a-member-that-was-only-away.md)

@@ -4,6 +4,19 @@ A page says how the bug was found, its cause, and its status. [The known issues]
 
 ## Bugs that were fixed or found in 0.10.0
 
+- [A failure that a cancel left unconfirmed keeps --known from exiting with 4](cancelled-failure-bars-known.md)
+- [A test of deep stacks fails if the compiler is slow](deep-stack-test-depends-on-the-compiler.md)
+- [An event that is stamped far ahead failed a right job with a chain of timers](far-ahead-event-cuts-a-chain-of-timers.md)
+- [An interval join's records were shared even where state is copied](join-buffer-is-not-copied.md)
+- [A list showed an outcome that a later leader could read otherwise](list-shows-an-outcome-before-it-is-stored.md)
+- [A few endless seeds took every new worker of a small fleet](long-seeds-take-every-new-worker.md)
+- [Another team could read a run's --set values](other-team-reads-set-values.md)
+- [A query had no limit of work, and `CUMULATE` cost it a row for each window](query-has-no-limit-of-work.md)
+- [A request's id that another team had used gave a 500](reused-id-of-a-team-answers-500.md)
+- [A sick machine turned a right commit red through a wrong one](sick-machine-fails-a-right-commit.md)
+- [A submit just after a distrust began a second run for nothing](submit-after-a-distrust-runs-twice.md)
+- [Ten flaky workers can make a right seed inconclusive for good](ten-flaky-workers-are-believed.md)
+- [Two trusted machines disagreed, and the run passed](trusted-machines-disagree-with-no-alarm.md)
 - [Concurrent checkpoints outlasted a transaction, and the job passed](concurrent-checkpoints-outlast-the-transaction.md)
 - [A JSON output beside an Avro input is read as text](json-output-of-an-avro-job-fails.md)
 - [Timers that never end pass, if only a guessed span shows them](loop-in-a-guessed-span-passes.md)

@@ -120,8 +120,9 @@ class LibraryRecursionTest {
     }
   }
 
+  /** From about 27,000 interpreted frames, the JVM's own limit would come before any count. */
   @ParameterizedTest
-  @ValueSource(ints = {15_000, 30_000})
+  @ValueSource(ints = {15_000, 22_000})
   void theJobsMethodsNoticeADeepStackOfTheJdks(int frames, @TempDir Path folder) throws Exception {
     String steps =
         """
