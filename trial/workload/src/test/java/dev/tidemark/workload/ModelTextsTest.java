@@ -9,6 +9,7 @@ import dev.tidemark.verdict.Scope;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +69,24 @@ class ModelTextsTest {
         .filteredOn(target -> !target.met())
         .hasSize(owed)
         .allMatch(target -> target.what().startsWith("the model's regular expression at"));
+  }
+
+  /** Emits whether a memo speaks of a refund, in any case. */
+  public static final class Refunds implements SequentialModel {
+    private static final Pattern REFUND = Pattern.compile("refund", Pattern.CASE_INSENSITIVE);
+
+    @Override
+    public void onEvent(String input, Values trade, Context context) {
+      note("refund", REFUND.matcher(trade.getString("memo")).find(), context);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'[Sale, Gift]', 1", "'[Sale, Refund]', 0"})
+  void aRegularExpressionKeepsItsFlags(String memos, int owed) {
+    Scenario scenario = new RulesOfModels(Refunds.class).scenario(0, FIELDS + "memo=" + memos);
+
+    assertThat(scenario.formulas().targets()).filteredOn(target -> !target.met()).hasSize(owed);
   }
 
   private Scenario scenario(int seed, String side) {

@@ -71,7 +71,7 @@ final class TextWatcher implements Watcher {
   public void sees(Place place, Sight sight) {}
 
   @Override
-  public void sees(Place place, String text, TextTest test, String constant) {
+  public void sees(Place place, String text, TextTest test, String constant, int flags) {
     for (Tested each : fields) {
       if (!each.mayHaveMade(text) || inputs.contains(text) || constant.length() > LONGEST_TEXT) {
         continue;
@@ -84,13 +84,13 @@ final class TextWatcher implements Watcher {
         String name = "the model's test for '%s' at %s".formatted(constant, place.line());
         boolean held =
             Stream.concat(Stream.of(text), each.field.symbols().stream())
-                .anyMatch(value -> holds(value, test, constant));
+                .anyMatch(value -> holds(value, test, constant, flags));
         if (test.hasAPattern()) {
           matched.merge(place.line(), held, Boolean::logicalOr);
         } else {
           met.merge(name, held, Boolean::logicalOr);
         }
-      } else if (!holds(text, test, constant)) {
+      } else if (!holds(text, test, constant, flags)) {
         String rest = each.isCutTo(text) ? each.field.pattern().substring(text.length()) : "";
         each.texts.add(constant + rest.replace('#', '0'));
         if (test == TextTest.HAS_PART) {
@@ -100,11 +100,11 @@ final class TextWatcher implements Watcher {
     }
   }
 
-  private static boolean holds(String text, TextTest test, String constant) {
+  private static boolean holds(String text, TextTest test, String constant, int flags) {
     return switch (test) {
       case HAS_PART -> text.contains(constant);
       case MATCHES -> text.matches(constant);
-      case HAS_MATCH -> Pattern.compile(constant).matcher(text).find();
+      case HAS_MATCH -> Pattern.compile(constant, flags).matcher(text).find();
       case EQUALS_IN_ANY_CASE -> text.equalsIgnoreCase(constant);
       default -> text.equals(constant);
     };

@@ -92,9 +92,10 @@ public final class Probes {
     if (one) {
       all = List.of(String.valueOf(others));
     }
+    int flags = others instanceof Pattern pattern ? pattern.flags() : 0;
     for (Object each : all) {
       if (each instanceof String constant && loader.constants.contains(constant)) {
-        watcher.sees(place, text, one ? test : TextTest.EQUALS, constant);
+        watcher.sees(place, text, one ? test : TextTest.EQUALS, constant, flags);
       }
     }
   }

@@ -6,6 +6,7 @@ public interface Watcher {
 
   /**
    * @param constant one that the model's code spells, or empty if the test takes none
+   * @param flags those of a compiled regular expression, or else 0
    */
-  default void sees(Place place, String text, TextTest test, String constant) {}
+  default void sees(Place place, String text, TextTest test, String constant, int flags) {}
 }
