@@ -4,6 +4,10 @@ A page says how the bug was found, its cause, and its status. [The known issues]
 
 ## Bugs that were fixed or found in 0.10.0
 
+- [A new leader moved workers from run to run](new-leader-moves-the-workers.md)
+- [A model's regular expression lost its flags](pattern-loses-its-flags.md)
+- [The time left ignored slow seeds](time-left-ignores-slow-seeds.md)
+- [A run that nobody had timed took the fleet](untimed-run-takes-the-fleet.md)
 - [A failure that a cancel left unconfirmed keeps --known from exiting with 4](cancelled-failure-bars-known.md)
 - [A test of deep stacks fails if the compiler is slow](deep-stack-test-depends-on-the-compiler.md)
 - [An event that is stamped far ahead failed a right job with a chain of timers](far-ahead-event-cuts-a-chain-of-timers.md)
@@ -25,9 +29,9 @@ A page says how the bug was found, its cause, and its status. [The known issues]
 - [An interval join of ten seconds passes with no guard](unguarded-short-join-passes.md)
 - [A named guard let a filter by CURRENT_WATERMARK drop a replay](guard-lets-current-watermark-drop-a-replay.md)
 - [A weak sink's listed duplicates kept the gate red](listed-duplicates-never-exit-with-4.md)
-- [A machine that has been off since the upgrade cannot be distrusted](machine-from-before-the-upgrade-is-unknown.md)
-- [An old commit under a new label turns the list of pipelines green](relabelled-old-commit-counts-as-newest.md)
-- [A second bug with one kind of finding may reach no other commit](second-bug-of-one-kind-has-no-row.md)
+- [A machine that had been off since the upgrade could not be distrusted](machine-from-before-the-upgrade-is-unknown.md)
+- [An old commit under a new label turned the list of pipelines green](relabelled-old-commit-counts-as-newest.md)
+- [A second bug with one kind of finding reached no other commit](second-bug-of-one-kind-has-no-row.md)
 - [A short timer vouches for a long one that clears the same map](short-timer-vouches-for-a-long-one-in-a-map.md)
 - [A job that forgets a quiet key by reading the clock passes](total-forgotten-by-the-clock-passes.md)
 - [A follower could not seal while clients wrote, or just after an election](writes-keep-a-follower-from-sealing.md)

@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
 /** One commit, loaded and ready for trials. A JVM runs one trial at a time. */
 public final class Harness implements AutoCloseable {
   /** Raise the number after the plus whenever a seed's trace or verdict changes. */
-  private static final String VERSION = "0.10.0+60";
+  private static final String VERSION = "0.10.0+61";
 
   final Commit commit;
   final Writers writers;
