@@ -41,7 +41,7 @@ The bookmark is for two large inputs, where each partner of a hot key went throu
 
 A restart resets the static fields of all the user's code, and gives its enums other hashes. An instance from before it may then find nothing in its own maps. So a new one was given every earlier call, at each restart.
 
-`SelfContained` now reads the model's classes. If they have only values in static fields, and use only the JDK's plain values and collections, the instance stays. **A model with an enum is still played again.**
+`SelfContained` now reads the model's classes. If they have only [primitives and literals](bugs/kept-model-loses-its-constant.md) in static fields, and use only the JDK's plain values and collections, the instance stays. **A model with an enum is still played again.**
 Two other ways were weighed and not built. Sparing only models with no fields would have helped `attribution` and not `flink-desks`. A class loader of the models' own would spare enums too, but libraries and the hashes of records would still be reset under it.
 
 ## What lost

@@ -4,6 +4,7 @@ A page says how the bug was found, its cause, and its status. [The known issues]
 
 ## Bugs that were fixed or found in 0.10.0
 
+- [A model that outlived a restart no longer knew its own constant](kept-model-loses-its-constant.md)
 - [A new leader moved workers from run to run](new-leader-moves-the-workers.md)
 - [A model's regular expression lost its flags](pattern-loses-its-flags.md)
 - [The time left ignored slow seeds](time-left-ignores-slow-seeds.md)

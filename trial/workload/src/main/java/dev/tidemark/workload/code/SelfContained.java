@@ -22,8 +22,8 @@ import org.objectweb.asm.tree.TypeInsnNode;
 /**
  * Shows that a restart of the job takes nothing from an instance of a model. A restart resets the
  * static fields of all the user's code, and changes the hashes of enums and classes. So the model,
- * and every class that it leads to, may have only values in static fields, and may use only the
- * JDK's plain values and collections. Anything else is taken to be harmed.
+ * and every class that it leads to, may have only primitives and literals in static fields, and may
+ * use only the JDK's plain values and collections. Anything else is taken to be harmed.
  */
 final class SelfContained {
   private static final int MOST_CLASSES = 200;
@@ -42,10 +42,6 @@ final class SelfContained {
             |\\w*(List|Set|Map|Queue|Deque|Iterator|Exception)(\\$\\w*Entry)?)
           """,
           Pattern.COMMENTS);
-
-  /** As a descriptor. A new one is as good as the old. */
-  private static final Pattern VALUE =
-      Pattern.compile("[A-Z]|Ljava/(lang/String|math/Big(Decimal|Integer)|time/Duration);");
 
   private final Set<String> seen = new HashSet<>();
   private final Deque<String> unread = new ArrayDeque<>();
@@ -75,8 +71,7 @@ final class SelfContained {
     type.interfaces.forEach(each -> reach(Type.getObjectType(each)));
     for (FieldNode field : type.fields) {
       reach(Type.getType(field.desc));
-      if ((field.access & Opcodes.ACC_STATIC) != 0
-          && ((field.access & Opcodes.ACC_FINAL) == 0 || !VALUE.matcher(field.desc).matches())) {
+      if ((field.access & Opcodes.ACC_STATIC) != 0 && !staysTheSame(field)) {
         return false;
       }
     }
@@ -85,6 +80,12 @@ final class SelfContained {
       method.instructions.forEach(this::visit);
     }
     return true;
+  }
+
+  /** An object that is made again is no longer {@code ==} to the old one. A literal is. */
+  private static boolean staysTheSame(FieldNode field) {
+    return (field.access & Opcodes.ACC_FINAL) != 0
+        && (field.value != null || Type.getType(field.desc).getSort() < Type.ARRAY);
   }
 
   private void visit(AbstractInsnNode instruction) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,14 +17,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SelfContainedTest {
   static final class Plain {
-    static final BigDecimal LIMIT = new BigDecimal("1.5");
+    static final String LIMIT = "1.5";
+    static final long HOUR = Duration.ofHours(1).toMillis();
 
     record Pay(long time, BigDecimal amount) {}
 
     final Map<String, List<Pay>> pays = new HashMap<>();
 
     String take(String key, long time) {
-      pays.computeIfAbsent(key, first -> new ArrayList<>()).add(new Pay(time, LIMIT));
+      pays.computeIfAbsent(key, first -> new ArrayList<>())
+          .add(new Pay(time + HOUR, new BigDecimal(LIMIT)));
       return key + pays.get(key).stream().sorted(Comparator.comparingLong(Pay::time)).toList();
     }
   }
@@ -54,6 +57,18 @@ class SelfContainedTest {
     Object last = NONE;
   }
 
+  static final class WithAMarker {
+    static final BigDecimal NONE = new BigDecimal("-1");
+
+    BigDecimal last = NONE;
+  }
+
+  static final class WithAComputedText {
+    static final String NONE = String.valueOf(-1);
+
+    String last = NONE;
+  }
+
   static final class WithAStaticCounter {
     static long next;
   }
@@ -79,6 +94,8 @@ class SelfContainedTest {
         ByAReference.class,
         WithAnEnumOfTheJdk.class,
         WithAConstantObject.class,
+        WithAMarker.class,
+        WithAComputedText.class,
         WithAStaticCounter.class,
         WithAClassAsAKey.class,
         WithAThreadLocal.class
