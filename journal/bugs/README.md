@@ -4,6 +4,8 @@ A page says how the bug was found, its cause, and its status. [The known issues]
 
 ## Bugs that were fixed or found in 0.10.0
 
+- [A test of a cause ran out of time on a busy machine](cause-test-runs-out-of-time.md)
+- [One pattern that matched vouched for all that its line tried](one-pattern-vouches-for-its-line.md)
 - [A model that outlived a restart no longer knew its own constant](kept-model-loses-its-constant.md)
 - [A new leader moved workers from run to run](new-leader-moves-the-workers.md)
 - [A model's regular expression lost its flags](pattern-loses-its-flags.md)

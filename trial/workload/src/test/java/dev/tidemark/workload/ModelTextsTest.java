@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.api.contract.SequentialModel;
 import dev.tidemark.api.contract.Values;
 import dev.tidemark.verdict.Scope;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -85,6 +86,24 @@ class ModelTextsTest {
   @CsvSource({"'[Sale, Gift]', 1", "'[Sale, Refund]', 0"})
   void aRegularExpressionKeepsItsFlags(String memos, int owed) {
     Scenario scenario = new RulesOfModels(Refunds.class).scenario(0, FIELDS + "memo=" + memos);
+
+    assertThat(scenario.formulas().targets()).filteredOn(target -> !target.met()).hasSize(owed);
+  }
+
+  /** Emits which of two patterns a memo has. One line tries both. */
+  public static final class Reasons implements SequentialModel {
+    @Override
+    public void onEvent(String input, Values trade, Context context) {
+      for (String reason : List.of("Ref.*", "Gi.*")) {
+        note(reason, trade.getString("memo").matches(reason), context);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'[Sale, Refund]', 1", "'[Gift, Refund]', 0"})
+  void eachRegularExpressionOfALineMustMatch(String memos, int owed) {
+    Scenario scenario = new RulesOfModels(Reasons.class).scenario(0, FIELDS + "memo=" + memos);
 
     assertThat(scenario.formulas().targets()).filteredOn(target -> !target.met()).hasSize(owed);
   }

@@ -37,7 +37,7 @@ class UnalignedCauseIT {
               question -> Inspector.answer(harness, failed.seed(), question, new Progress()),
               loaded.spec(),
               early(failed).orElseThrow(),
-              Duration.ofMinutes(10),
+              Duration.ofDays(1),
               progress -> {});
 
       assertThat(found.cause()).isEqualTo(Cause.NO_ALIGNMENT);

@@ -48,8 +48,8 @@ final class TextWatcher implements Watcher {
   /** By name, of the tests that no text is added for. */
   private final Map<String, Boolean> met = new TreeMap<>();
 
-  /** By line, of the regular expressions. */
-  private final Map<String, Boolean> matched = new TreeMap<>();
+  /** By line, and then by each regular expression that the line tries. */
+  private final Map<String, Map<String, Boolean>> matched = new TreeMap<>();
 
   TextWatcher(Contract contract, Map<List<String>, List<String>> known) {
     this.known = known;
@@ -86,7 +86,9 @@ final class TextWatcher implements Watcher {
             Stream.concat(Stream.of(text), each.field.symbols().stream())
                 .anyMatch(value -> holds(value, test, constant, flags));
         if (test.hasAPattern()) {
-          matched.merge(place.line(), held, Boolean::logicalOr);
+          matched
+              .computeIfAbsent(place.line(), line -> new TreeMap<>())
+              .merge(constant, held, Boolean::logicalOr);
         } else {
           met.merge(name, held, Boolean::logicalOr);
         }
@@ -129,7 +131,9 @@ final class TextWatcher implements Watcher {
         drawn.put(name, List.copyOf(texts));
       }
     }
-    return new ModelTexts(Map.copyOf(drawn), neverTrue(met), neverTrue(matched));
+    List<String> unmatched =
+        matched.keySet().stream().filter(line -> matched.get(line).containsValue(false)).toList();
+    return new ModelTexts(Map.copyOf(drawn), neverTrue(met), unmatched);
   }
 
   private static List<String> neverTrue(Map<String, Boolean> tests) {
