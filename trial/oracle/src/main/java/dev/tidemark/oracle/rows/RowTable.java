@@ -13,6 +13,8 @@ import dev.tidemark.taps.Stretch;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -410,7 +412,26 @@ public final class RowTable {
     return keyFields.isEmpty() ? NO_KEY : keys.getLong(row);
   }
 
-  public boolean afterRestart(int row) {
+  /**
+   * Those of some rows of an upsert that a zombie wrote, and whose key a later history wrote too.
+   *
+   * @param restart the one that rolled them back
+   * @param rowsBefore how many rows there were at that restart
+   */
+  public IntSet ofZombiesOverTheReplay(IntSet rows, int restart, int rowsBefore) {
+    IntSet found = IntOpenHashSet.toSet(rows.intStream().filter(this::afterRestart));
+    if (!found.isEmpty()) {
+      LongOpenHashSet replayed =
+          LongOpenHashSet.toSet(
+              IntStream.range(rowsBefore, size())
+                  .filter(row -> undoneBy(row) < 0 || undoneBy(row) > restart)
+                  .mapToLong(this::keyOf));
+      found.removeIf(row -> !replayed.contains(keyOf(row)));
+    }
+    return found;
+  }
+
+  boolean afterRestart(int row) {
     Batch origin = origin(row);
     return origin != null && origin.afterRestart();
   }

@@ -139,7 +139,8 @@ public final class ModelJudge implements Judge {
 
   @Override
   public void rolledBack() {
-    undone.rolledBack(arrivals);
+    undone.rolledBack(
+        arrivals, IntStream.range(0, outputs.size()).map(at -> committed.of(at).size()).toArray());
     if (monitor.rolledBack()) {
       arrivals.restored();
     }

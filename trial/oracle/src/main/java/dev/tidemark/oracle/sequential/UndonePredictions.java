@@ -32,13 +32,17 @@ final class UndonePredictions {
   private final JobMonitor monitor;
   private final List<Arrivals.Undone> byRestart = new ArrayList<>();
 
+  /** By restart and output, how many rows had been committed. */
+  private final List<int[]> rowsBefore = new ArrayList<>();
+
   UndonePredictions(Contract contract, JobMonitor monitor) {
     this.contract = contract;
     this.monitor = monitor;
   }
 
-  void rolledBack(Arrivals surviving) {
+  void rolledBack(Arrivals surviving, int[] rowsByOutput) {
     byRestart.add(surviving.undone());
+    rowsBefore.add(rowsByOutput);
   }
 
   LostBranches branches(Predictor predictor) {
@@ -81,12 +85,14 @@ final class UndonePredictions {
           IntSet excused = !shown ? notGiven : givesAll ? IntSet.of() : own.withAKeyOfIts(notGiven);
           notGiven.forEach(
               row -> (excused.contains(row) ? result.undecided : result.wrong).add(row));
-          // If the replay wrote nothing after a row, it had no event that the row lacks.
+          // If the replay wrote nothing for a row's key, it had no event that the row lacks.
+          IntSet overwriting =
+              committed.ofZombiesOverTheReplay(rows, restart, rowsBefore.get(restart)[output]);
           rows.removeIf(
               row ->
                   !last.contains(row)
                       || result.wrong.contains(row)
-                      || (rewritten && !committed.afterRestart(row)));
+                      || (rewritten && !overwriting.contains(row)));
           IntSet behind = own.staleAfter(predictor.arrivals, true, rows);
           IntSet stale = own.staleAfter(predictor.arrivals, false, behind);
           behind.forEach(row -> (stale.contains(row) ? result.stale : result.undecided).add(row));
