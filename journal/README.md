@@ -296,6 +296,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 ## Decisions and checks of 0.10.0
 
+- [The dearest seeds of `velocity`](the-dearest-seeds-of-velocity.md)
 - [New runners in a burst of full-size jobs](new-runners-in-a-burst.md)
 - [What the oracle pays beside a model and its stages](calls-into-models.md)
 - [Cheaper copies of state, and why they are not lazy](cheaper-copies-of-state.md)
