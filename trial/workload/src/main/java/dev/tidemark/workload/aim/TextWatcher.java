@@ -132,7 +132,10 @@ final class TextWatcher implements Watcher {
       }
     }
     List<String> unmatched =
-        matched.keySet().stream().filter(line -> matched.get(line).containsValue(false)).toList();
+        matched.entrySet().stream()
+            .filter(line -> line.getValue().containsValue(false))
+            .map(Map.Entry::getKey)
+            .toList();
     return new ModelTexts(Map.copyOf(drawn), neverTrue(met), unmatched);
   }
 
