@@ -4,6 +4,7 @@ A page says how the bug was found, its cause, and its status. [The known issues]
 
 ## Bugs that were fixed or found in 0.10.0
 
+- [A test of the guard depended on an order of threads](guard-test-depends-on-a-race.md)
 - [A zombie's row failed a right job, though it overwrote nothing of the replay](zombie-row-that-replaced-nothing-fails.md)
 - [A test of a cause ran out of time on a busy machine](cause-test-runs-out-of-time.md)
 - [One pattern that matched vouched for all that its line tried](one-pattern-vouches-for-its-line.md)

@@ -89,7 +89,14 @@ class ContractIT {
       withheld.removeAll(guarded.behindTheSource);
     }
 
-    assertThat(withheld).isNotEmpty().isSubsetOf(guarded.behindTheRestored);
+    // Where channels race, plain Flink may drop the same events, so only the guarded run can tell.
+    Set<Integer> stopped = new TreeSet<>(shape.races() ? guarded.behindTheRestored : withheld);
+    stopped.removeAll(guarded.counted);
+    if (shape.races()) {
+      stopped.removeAll(guarded.behindTheSource);
+    }
+    assertThat(stopped).isNotEmpty();
+    assertThat(withheld).isSubsetOf(guarded.behindTheRestored);
     assertThat(GuardMetric.take()).isGreaterThanOrEqualTo(withheld.size());
     if (shape.hasLateOutput()) {
       assertThat(guarded.late).containsAll(withheld);
